@@ -22,7 +22,6 @@
     <module>transport</module>
     <module>migration</module>
     <module>engine</module>
-    <module>monitor</module>
     <module>storage</module>
     <module>backtest</module>
     <module>client</module>
@@ -99,11 +98,6 @@
       <dependency>
         <groupId>dev.obligo</groupId>
         <artifactId>obligo-engine</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>dev.obligo</groupId>
-        <artifactId>obligo-monitor</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

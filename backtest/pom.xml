@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.obligo</groupId>
-      <artifactId>obligo-monitor</artifactId>
+      <artifactId>obligo-engine</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.obligo</groupId>

@@ -21,7 +21,7 @@
     </dependency>
     <dependency>
       <groupId>dev.obligo</groupId>
-      <artifactId>obligo-monitor</artifactId>
+      <artifactId>obligo-engine</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.obligo</groupId>

@@ -1,4 +1,4 @@
-"""The forms that only the new core monitors: arithmetic, aggregates, order, and events that `some` and `every` bind.
+"""The forms beyond the basic ones: arithmetic, aggregates, order, and events that `some` and `every` bind.
 
 They print and evaluate themselves as those of `logic` do, and nest with its connectives.
 An epoch that is not sealed holds a stand-in for all that it may hide: an event with no index and no fields.

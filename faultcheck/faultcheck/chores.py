@@ -65,7 +65,7 @@ def roll(folder):
     """O6: each process in turn restarts with a new setting, and two of them on a new host."""
     with Shop(folder) as shop:
         plan = shop.plan()
-        plan["settings"]["tuning"]["patience_percent"] = 50
+        plan["settings"]["tuning"]["checkpoint_epochs"] = 50
         for process in plan["processes"]:
             name = process["name"]
             shop.kill(name)

@@ -14,9 +14,10 @@ SMALL_JVM = "-Xmx256m -XX:+UseSerialGC -XX:TieredStopAtLevel=1"
 
 
 class Cluster:
-    def __init__(self, obligo, deployment, network, recorder, as_machines, crowded):
+    def __init__(self, obligo, deployment, network, recorder, as_machines, crowded, released=None):
         self._as_machines, self._crowded = as_machines, crowded
-        self._obligo, self._deployment, self._network, self._recorder = obligo, deployment, network, recorder
+        self._obligo, self._deployment, self._network, self._recorder = released or obligo, deployment, network, recorder
+        self._newest = obligo
         self._running, self._connectors = {}, {}
         self._logs = deployment.folder / "logs"
         self._logs.mkdir()
@@ -98,6 +99,10 @@ class Cluster:
             self.wipe(name)
             sh(f"cp -a '{disk}/.' '{self._deployment.data(name)}'")
             self.start(name)
+
+    def upgrade(self) -> None:
+        """What starts from now on is the program that is checked, and no longer an earlier release."""
+        self._obligo = self._newest
 
     def _launch(self, process):
         """`obligo machine` chooses the JVM's options itself, for a machine of this many cores, and has its process rehearse."""

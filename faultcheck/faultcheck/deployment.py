@@ -8,7 +8,7 @@ from .attacks import Target
 from .rules import Business
 
 
-def prepare(obligo, folder, business, journal, machines, retention, rendezvous, router_threads, tuning, core=None, files=None):
+def prepare(obligo, folder, business, journal, machines, retention, tuning, files=None):
     workload, cluster = folder / "workload", folder / "cluster"
     workload.mkdir(parents=True)
     (workload / "topology.json").write_text(json.dumps(business.topology(1)))
@@ -26,12 +26,9 @@ def prepare(obligo, folder, business, journal, machines, retention, rendezvous, 
     run("place", workload, "--data", cluster, "--journal", journal, *(f"--machine={m}" for m in machines),
         *(f"--busy={node}" for node in business.busy), *(f"--limit={name}={n}" for name, n in business.limits().items()),
         *([f"--limit=max_lead_epochs={2 * business.age}"] if business.age else []),
-        f"--first-epoch={business.first_epoch - business.age}", "--allow-two-sites", *([f"--core={core}"] if core else []),
+        f"--first-epoch={business.first_epoch - business.age}", "--allow-two-sites",
         *(["--no-past"] if business.first_epoch > business.age else []))
     plan = json.loads((cluster / "deployment.json").read_text())
-    if rendezvous:
-        plan["settings"]["tuning"]["rendezvous"] = rendezvous
-    plan["settings"]["tuning"]["router_threads"] = router_threads
     if retention:
         plan["settings"]["journal_retention_epochs"] = retention
         plan["settings"]["tuning"]["checkpoint_epochs"] = max(1, retention // 2)

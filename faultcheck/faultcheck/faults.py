@@ -160,13 +160,11 @@ class Nemesis:
             time.sleep(2)
             self._cluster.start(*victims)
 
-    def switch_cores(self) -> None:
-        """Everything is killed again while the new core takes over the old one's instances."""
-        with self._fault("the cluster switches to the new core", self._everyone):
+    def upgrade(self) -> None:
+        """Everything is killed again while the new build takes over what the earlier one left."""
+        with self._fault("the cluster is upgraded", self._everyone):
             self._cluster.kill(*self._everyone)
-            plan = json.loads(self._deployment.file.read_text())
-            plan["settings"]["core"] = "new"
-            self._deployment.file.write_text(json.dumps(plan, indent=1))
+            self._cluster.upgrade()
             self._cluster.start(*self._everyone)
             self._driver.wait_for("every replica set has a leader", lambda: None not in self._leaders())
             self._cluster.kill(*self._everyone)
@@ -694,7 +692,7 @@ SCENARIOS = {
     "calm": [N.none],
     "quick": [*each(N.kill, ["settlement"]), *each(N.pause, ["log"]), partial(N.kill_many, count=None)],
     "crash": [*each(N.kill), *each(N.kill_group, ["settlement"]), partial(N.kill_many, count=4), partial(N.kill_many, count=None)],
-    "switch": [*each(N.kill, ["settlement"]), N.switch_cores, *each(N.kill)],
+    "upgrade": [*each(N.kill, ["settlement"]), N.upgrade, *each(N.kill)],
     "takeover": each(N.kill_until_replaced),
     "pause": [*each(N.pause), partial(N.silent_ledger, group="regions"), partial(N.silent_ledger, group="settlement")],
     "partition": [*each(N.isolate, way="cut off"), *each(N.isolate, KINDS[1:], way="deaf"), *each(N.isolate, KINDS[1:], way="mute"),

@@ -1,4 +1,4 @@
-"""Instances that stay open for a minute. The new core moves them to its state store, and its log to the shelf, after half of that."""
+"""Instances that stay open for a minute. Their owner moves them to its state store, and the log to the shelf, after half of that."""
 import random
 import uuid
 

@@ -54,7 +54,6 @@ def parse_options():
     option("--only", type=lambda names: names.split(","), metavar="A,B", help="for a suite: just the runs of these names, in this order")
     option("--jobs", type=int, default=4, help="for a suite: how many runs at a time. Each has its own share of the cores")
     option("--journal", choices=["replicated", "sites", "local"], help="default: replicated, unless the scenario needs local")
-    option("--core", choices=["old", "new"], help="the core that monitors. Default: the program's")
     option("--seed", type=int, default=random.randrange(10**6))
     option("--seconds", type=int, default=20, help="go on for at least this long")
     option("--calm", type=float, default=SPELL_S, metavar="SECONDS", help="leave the cluster alone for this long after each fault")
@@ -69,7 +68,7 @@ def parse_options():
     option("--accounts", type=int, default=0, metavar="RATE", help="add this many accounts a second: states at a group, and ever new questions")
     option("--visits", type=int, default=0, metavar="RATE", help="with --accounts: add this many visits a second, all to the journal of r1")
     option("--loans", type=int, default=0, metavar="RATE", help="add this many loans a second, which stay open for a minute")
-    option("--money", type=int, default=0, metavar="RATE", help="with --core new: add this many sales a second, under rules of sums, order and sagas")
+    option("--money", type=int, default=0, metavar="RATE", help="add this many sales a second, under rules of sums, order and sagas")
     option("--random-rules", type=int, default=0, metavar="RATE", help="add 66 rules that the seed draws, and this many events a second")
     option("--bursts", type=int, default=0, metavar="PAYMENTS", help="add this many at once, about every 5 s, at nodes marked busy")
     option("--sources", choices=["http", "keyed", "kafka"], help="post plain JSON records in place of batches. kafka: settlement nodes read topics. "
@@ -88,13 +87,12 @@ def parse_options():
     option("--as-machines", action="store_true", help="start each process with `obligo machine`, not `obligo node`")
     option("--crowded", action="store_true", help="do without the optimising compiler, which takes most of a short run's processor time")
     option("--client", action="store_true", help="add `obligo verdicts --follow` to the subscribers")
-    option("--rendezvous", help="the tuning of that name: whether a hub is asked in place of a group")
-    option("--router-threads", type=int, default=0, help="the tuning of that name: how many routers each hub runs side by side")
-    option("--tuning", type=setting, action="append", default=[], metavar="NAME=VALUE", help="any other tuning")
+    option("--tuning", type=setting, action="append", default=[], metavar="NAME=VALUE", help="a member of the deployment's tuning")
     option("--folder", type=Path, help="for the data, logs and record; default: a temporary one, kept only after a violation")
     option("--unjudged", action="store_true", help="only keep the record in --folder, for the step check, which needs no idle cores")
     option("--machine", action="append", default=[], metavar="NAME,SITE,HOST", help="for prepare")
     option("--obligo", type=Path, default=Path(__file__).resolve().parents[2] / "obligo", help="the program to check")
+    option("--released", type=Path, metavar="OBLIGO", help="an earlier release, which makes the cluster and runs it until the scenario `upgrade`")
     options = parser.parse_args()
     if (options.step or options.unjudged) and not options.folder:
         parser.error(f"{options.step or '--unjudged'} needs --folder")
@@ -193,8 +191,8 @@ def place_apart(options, folder, journal, hosts, tuning=()):
     machines, wanted = [], [sites[n % len(sites)] for n in range(options.nodes + LOG_PROCESSES_A_SITE * len(sites))]
     for _ in range(PLACEMENTS):
         machines += [f"m{n},{site},{hosts.add_host(site)}" for n, site in enumerate(wanted, len(machines))]
-        prepare(options.obligo, folder, options.business, journal, machines, options.retention, options.rendezvous,
-                options.router_threads, tuning, options.core, source_files(options.business))
+        prepare(vars(options).get("released") or options.obligo, folder, options.business, journal, machines, options.retention, tuning,
+                source_files(options.business))
         deployment = Deployment(folder)
         crowds = Counter((process["host"], process["site"]) for process in deployment.processes.values())
         wanted = [site for (_, site), count in crowds.items() for _ in range(count - 1)]
@@ -212,7 +210,7 @@ def run_here(options, folder):
     deployment, recorder = place_apart(options, folder, journal, hosts, options.tuning), Recorder(folder / "record")
     if options.timed:
         recorder.write("timed")
-    cluster = Cluster(options.obligo, deployment, hosts, recorder, options.as_machines, options.crowded)
+    cluster = Cluster(options.obligo, deployment, hosts, recorder, options.as_machines, options.crowded, options.released)
     driver_type = HostileDriver if options.scenario in ATTACKS else {None: Driver, "http": SourceDriver, "keyed": SourceDriver, "kafka": KafkaDriver}[options.sources]
     nemesis_type = next(nemesis for scenarios, nemesis in NEMESES if options.scenario in scenarios)
     driver = driver_type(deployment, recorder, options.seed, options.rate, options.change_rules, options.explain, options.rivals, options.lean)
@@ -247,8 +245,7 @@ def run_all(options):
 def main():
     options = parse_options()
     if options.step == "prepare":
-        prepare(options.obligo, options.folder, options.business, options.journal or "replicated", options.machine, options.retention,
-                options.rendezvous, options.router_threads, options.tuning, options.core)
+        prepare(options.obligo, options.folder, options.business, options.journal or "replicated", options.machine, options.retention, options.tuning)
         return True
     if options.step == "drive":
         drive(options)

@@ -39,19 +39,18 @@ FAULTS = {  # the longest first
 }
 
 LIGHT = "--nodes 5 --rate 300 --orders 300 --counts"
-ROUTERS = "--rendezvous ALWAYS --router-threads"
 RANDOM = "--random-rules 600 --nodes 5 --rate 40 --lean --calm 7"
 ACCOUNTS = "--accounts 100 --nodes 5 --rate 200 --lean"
 RESTORED = "--nodes 5 --rate 400 --logins 300"
 # The requests and faults behind bugs which the runs above missed.
 REGRESSIONS = {
-    "log-outage": f"--scenario log-outage {ACCOUNTS} --logins 500 --rendezvous ALWAYS",
+    "log-outage": f"--scenario log-outage {ACCOUNTS} --logins 500",
     "return": "--scenario return --nodes 5 --rate 400",
     "replace-running": "--scenario replace-running --nodes 5 --rate 200",
-    "log-outage-local": f"--scenario log-outage {ACCOUNTS} --logins 500 --rendezvous ALWAYS --journal local",
+    "log-outage-local": f"--scenario log-outage {ACCOUNTS} --logins 500 --journal local",
     "restore-partition": f"--scenario restore-partition {RESTORED}",
-    "busy-restart": f"--scenario busy-restart {ACCOUNTS} --visits 6000 --rendezvous ALWAYS",
-    "far-sites": f"--scenario calm {ACCOUNTS} --nodes 6 --sites 2 --latency 25 --out-of-phase --rendezvous ALWAYS --seconds 90",
+    "busy-restart": f"--scenario busy-restart {ACCOUNTS} --visits 6000",
+    "far-sites": f"--scenario calm {ACCOUNTS} --nodes 6 --sites 2 --latency 25 --out-of-phase --seconds 90",
     "change-after-burst": "--scenario change-after-burst",
     "restore-log": f"--scenario restore-log {RESTORED} --accounts 50 --tuning checkpoint_epochs=40",
     "restore-log-rules": f"--scenario restore-log-rules {RESTORED} --tuning checkpoint_epochs=6000",
@@ -62,17 +61,16 @@ REGRESSIONS = {
 }
 # The same faults under other tunings and other rules, with many verdicts that rest on every node's silence.
 TUNINGS = {
-    "storm-routers": f"--scenario storm {LIGHT} {ROUTERS} 2 --change-rules --seconds 150",
-    "storm-halts": f"--scenario storm {LIGHT} {ROUTERS} 3 --lean --halts --sites 2 --nodes 6 --seconds 150",
-    "jabs-routers": f"--scenario jabs {LIGHT} {ROUTERS} 2 --lean --seconds 180",
-    "jabs-far-sites": f"--scenario jabs {ACCOUNTS} {ROUTERS} 2 --nodes 6 --sites 2 --latency 15 --out-of-phase --halts --seconds 150",
-    "partition-routers": f"--scenario partition {LIGHT} {ROUTERS} 2 --lean --calm 7",
-    "crash-routers": f"--scenario crash {LIGHT} {ROUTERS} 3 --change-rules --retention 100 --client",
+    "storm-counts": f"--scenario storm {LIGHT} --change-rules --seconds 150",
+    "storm-halts": f"--scenario storm {LIGHT} --lean --halts --sites 2 --nodes 6 --seconds 150",
+    "jabs-counts": f"--scenario jabs {LIGHT} --lean --seconds 180",
+    "jabs-far-sites": f"--scenario jabs {ACCOUNTS} --nodes 6 --sites 2 --latency 15 --out-of-phase --halts --seconds 150",
+    "partition-counts": f"--scenario partition {LIGHT} --lean --calm 7",
+    "crash-counts": f"--scenario crash {LIGHT} --change-rules --retention 100 --client",
     "amend-rivals": f"--scenario amend {LIGHT} --rivals --sites 2 --nodes 6",
     "pause-counts": f"--scenario pause {LIGHT} --change-rules",
-    "jabs-random": f"--scenario jabs {RANDOM} {ROUTERS} 2 --halts --seconds 150 --tuning lag_epochs=4 --tuning checkpoint_epochs=20"
-                   " --tuning subformulas=ALWAYS",
-    "lulls-random": f"--scenario lulls {RANDOM} {ROUTERS} 3 --seconds 150 --tuning history_events=50 --tuning fingerprint_bits=6",
+    "jabs-random": f"--scenario jabs {RANDOM} --halts --seconds 150 --tuning checkpoint_epochs=20",
+    "lulls-random": f"--scenario lulls {RANDOM} --seconds 150 --tuning fingerprint_bits=6",
     "storm-random": f"--scenario storm {RANDOM} --halts --seconds 150",
     "links": f"--scenario links {LIGHT} --lean",
     "loss-gap-counts": f"--scenario loss-gap {LIGHT} --change-rules",
@@ -88,23 +86,23 @@ SITES = {
     "site-cut-spanning": f"--scenario site-cut {APART} --seconds 30 --journal sites",
     "site-calm": f"--scenario site-calm {APART} --timed",
 }
-MONEY = "--core new --nodes 5 --rate 100 --money 40 --lean"
+MONEY = "--nodes 5 --rate 100 --money 40 --lean"
 STORED = "--nodes 5 --rate 100 --loans 30 --lean"
 POSTED = "--sources http --nodes 5 --rate 400 --lean"
 # The wider language, stored instances, sources, and changes of nodes, machines and certificates.
 FEATURES = {
     "crash-money": f"--scenario crash {MONEY} --change-rules",
     "storm-money": f"--scenario storm {MONEY} --halts --seconds 100",
-    "disk-stored": f"--scenario disk --core new {STORED} --retention 100",
-    "crash-stored": f"--scenario crash --core new {STORED} --change-rules",
-    "switch": f"--scenario switch {STORED} --change-rules",
-    "switch-local": f"--scenario switch {STORED} --journal local",
+    "disk-stored": f"--scenario disk {STORED} --retention 100",
+    "crash-stored": f"--scenario crash {STORED} --change-rules",
+    "upgrade": f"--scenario upgrade {STORED} --change-rules",
+    "upgrade-local": f"--scenario upgrade {STORED} --journal local",
     "crash-posts": f"--scenario crash {POSTED} --change-rules",
     "storm-posts": f"--scenario storm {POSTED} --seconds 100",
     "disk-posts": f"--scenario disk {POSTED} --calm 7",
     "pause-keyed": f"--scenario pause {POSTED} --sources keyed",
     "crash-keyed": f"--scenario crash {POSTED} --sources keyed",
-    "growth": "--scenario growth --core new --nodes 4 --rate 200 --lean",
+    "growth": "--scenario growth --nodes 4 --rate 200 --lean",
     "move": "--scenario move --nodes 5 --rate 400",
     "rotate": "--scenario rotate --nodes 5 --rate 400 --lean --calm 7",
     "kafka": "--scenario kafka --nodes 4 --rate 300 --lean",
@@ -130,15 +128,15 @@ def run_suite(options):
     folder = options.folder or Path(tempfile.mkdtemp(prefix="faultcheck-"))
     folder.mkdir(parents=True, exist_ok=True)
     runs, free_cores = {name: SUITES[options.scenario][name] for name in options.only or SUITES[options.scenario]}, shares_of_cores(options.jobs)
-    core = ["--core", options.core] if options.core else []
 
     def run(name):
         began, output, cores = time.monotonic(), folder / f"{name}.txt", free_cores.get()
         # Runs of other tunings have a seed each, so that they draw other rules and victims.
         seed = options.seed + (list(TUNINGS).index(name) if name in TUNINGS else 0)
+        released = ["--released", options.released] if options.released and name.startswith("upgrade") else []
         with open(output, "w") as file:
             held = not subprocess.run(["taskset", "-c", cores, sys.executable, sys.argv[0], *runs[name].split(), "--seed", str(seed),
-                                       *core, "--crowded", "--obligo", options.obligo, "--folder", folder / name],
+                                       *released, "--crowded", "--obligo", options.obligo, "--folder", folder / name],
                                       stdout=file, stderr=file).returncode
         free_cores.put(cores)
         broken = [line for line in output.read_text().splitlines() if line.startswith(("VIOLATED", "Traceback"))]

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import obligo.engine.Core;
 import obligo.engine.Tuning;
 import obligo.language.RuleSet;
 import obligo.model.Batch;
@@ -15,8 +14,6 @@ import obligo.model.EpochOffset;
 import obligo.model.Layout;
 import obligo.model.SavedEpochs;
 import obligo.model.VerdictSink;
-import obligo.monitor.Budget;
-import obligo.monitor.NodeMonitor;
 import obligo.storage.Quota;
 import obligo.storage.journal.Admission;
 
@@ -30,22 +27,18 @@ public final class Backtest {
   /** Virtual time with no progress at all after which the monitors are taken to be stuck. */
   private static final long PATIENCE_MS = 600_000;
 
-  /**
-   * Nobody waits for a backtest's verdicts, so a costly rule gets little work while epochs are fed.
-   * Its instances are then progressed seldom, each time over many epochs, which costs far less. The
-   * trace is in this one heap anyway, so nothing is gained by leaving epochs in a journal.
-   */
-  private static final Conditions UNHURRIED =
+  /** The trace is in this one heap anyway, so the log has room for any number of instances. */
+  private static final Conditions ROOMY =
       new Conditions() {
         @Override
         public Budget budget() {
-          return new Budget(Long.MAX_VALUE / 4, Budget.DEFAULT.workAStep(), 2_000, Long.MAX_VALUE);
+          return Budget.forHeap(Long.MAX_VALUE / 4);
         }
       };
 
   /**
-   * A round of all monitors costs as much as dozens of events. So the new core is given the epochs
-   * of a long, sparse trace together, until they have so many events and batches.
+   * A round of all monitors costs as much as dozens of events. So they are given the epochs of a
+   * long, sparse trace together, until they have so many events and batches.
    */
   private static final int EVENTS_A_ROUND = 1024;
 
@@ -66,7 +59,7 @@ public final class Backtest {
       new PriorityQueue<>(
           Comparator.comparingLong((Head head) -> head.batch().epoch())
               .thenComparingInt(Head::node));
-  private int eventsARound;
+
   private long fed;
 
   /** {@code ledgers} has each node's batches, in the order of the topology. */
@@ -82,7 +75,7 @@ public final class Backtest {
     var plan =
         new VirtualCluster.Plan(rules, layout, Tuning.DEFAULT, 0, nodes >= PARALLEL_FROM_NODES);
     this.ledgers = ledgers;
-    this.cluster = new VirtualCluster(plan, offset, new VirtualTime(), UNHURRIED, sink);
+    this.cluster = new VirtualCluster(plan, offset, new VirtualTime(), ROOMY, sink);
   }
 
   /**
@@ -97,25 +90,7 @@ public final class Backtest {
       EpochOffset offset,
       List<? extends Iterator<Batch>> ledgers,
       VerdictSink sink) {
-    run(Core.DEFAULT, rules, offset, ledgers, sink);
-  }
-
-  /** The same with the monitors of either core. */
-  public static void run(
-      Core core,
-      RuleSet rules,
-      EpochOffset offset,
-      List<? extends Iterator<Batch>> ledgers,
-      VerdictSink sink) {
-    var backtest = new Backtest(rules, offset, ledgers, sink);
-    backtest.use(core);
-    backtest.runUntil(() -> false);
-  }
-
-  /** Chooses the monitors, before the start. */
-  public void use(Core core) {
-    cluster.use(core);
-    eventsARound = core == Core.NEW ? EVENTS_A_ROUND : 0;
+    new Backtest(rules, offset, ledgers, sink).runUntil(() -> false);
   }
 
   /** Runs to the end of the trace, or to the first epoch after which it is told to stop. */
@@ -136,20 +111,16 @@ public final class Backtest {
     return wholeJournals.get(node).epochs((_, _) -> {});
   }
 
-  public NodeMonitor monitor(int node) {
-    return (NodeMonitor) cluster.leader(node).orElseThrow().monitor();
-  }
-
   public Layout layout() {
     return cluster.plan().layout();
   }
 
   private void feed(BooleanSupplier stop) {
-    cluster.sharePlans();
+
     cluster.start();
     IntStream.range(0, ledgers.size()).forEach(this::takeNext);
     while (!heads.isEmpty() && !stop.getAsBoolean()) {
-      long enough = fed + Math.min(eventsARound, fed / LEAST_ROUNDS);
+      long enough = fed + Math.min(EVENTS_A_ROUND, fed / LEAST_ROUNDS);
       int epochs = 0;
       do {
         feedAnEpoch();

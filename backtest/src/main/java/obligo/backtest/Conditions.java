@@ -4,10 +4,9 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import obligo.engine.catchup.CatchUpLimits;
 import obligo.engine.durable.Durability;
+import obligo.engine.session.SessionMeter;
 import obligo.engine.store.MemoryStateStore;
 import obligo.engine.store.StateStore;
-import obligo.monitor.Budget;
-import obligo.monitor.metrics.TrafficListener;
 import obligo.transport.Address;
 import obligo.transport.Wire;
 
@@ -97,7 +96,7 @@ public interface Conditions {
 
   /** Asked once for each monitor. Those that share a process draw on one heap. */
   default Budget budgetOf(Address seat) {
-    return budget().alone();
+    return budget();
   }
 
   /** Asked once for each monitor. */
@@ -106,8 +105,8 @@ public interface Conditions {
   }
 
   /** Asked once for each monitor. */
-  default TrafficListener listenerOf(Address seat) {
-    return TrafficListener.NONE;
+  default SessionMeter listenerOf(Address seat) {
+    return SessionMeter.NONE;
   }
 
   /** Asked once for each monitor. */

@@ -1,7 +1,6 @@
 package obligo.backtest;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,14 +15,17 @@ import java.util.stream.IntStream;
 import obligo.control.ControlLink;
 import obligo.control.Proposal;
 import obligo.engine.CannotResume;
-import obligo.engine.Core;
 import obligo.engine.Fenced;
+import obligo.engine.HubMonitor;
 import obligo.engine.Monitor;
+import obligo.engine.MonitorContext;
+import obligo.engine.NodeMonitor;
 import obligo.engine.Throttle;
 import obligo.engine.Tuning;
 import obligo.engine.catchup.CatchUpLimits;
 import obligo.engine.durable.Durability;
 import obligo.engine.heap.HeapShare;
+import obligo.engine.rules.PlanCache;
 import obligo.engine.rules.Plans;
 import obligo.engine.store.MemoryStateStore;
 import obligo.language.Amendment;
@@ -35,11 +37,6 @@ import obligo.model.EpochOffset;
 import obligo.model.Layout;
 import obligo.model.SavedEpochs;
 import obligo.model.VerdictSink;
-import obligo.monitor.Budget;
-import obligo.monitor.HubMonitor;
-import obligo.monitor.MonitorContext;
-import obligo.monitor.NodeMonitor;
-import obligo.monitor.plan.PlanCache;
 import obligo.storage.Outcome;
 import obligo.storage.Quota;
 import obligo.storage.journal.Admission;
@@ -57,8 +54,6 @@ import org.jspecify.annotations.Nullable;
  * {@link Conditions}, it does the same every time.
  */
 public final class VirtualCluster {
-  /** What runs where nobody has chosen. {@code -Dobligo.core=new} puts the tests on that core. */
-  public static final Core USUAL_CORE = Core.chosenBy(System.getProperty("obligo.core", ""));
 
   /** How long a monitor's spare thread takes over a task. */
   private static final int COMPILING_MS = 300;
@@ -83,9 +78,7 @@ public final class VirtualCluster {
   private final VirtualStores stores;
   private final @Nullable VirtualMonitor[][] seats;
   private final SequencedSet<VirtualMonitor> ready = new LinkedHashSet<>();
-  private @Nullable PlanCache sharedPlans;
-  private final obligo.engine.rules.PlanCache newPlans;
-  private Core core = USUAL_CORE;
+  private final PlanCache plans;
   private boolean localJournals;
   private boolean failsWithoutThePast = true;
   private long checkpoints;
@@ -105,8 +98,8 @@ public final class VirtualCluster {
     this.layout = plan.layout();
     this.time = time;
     this.conditions = conditions;
-    this.newPlans = new obligo.engine.rules.PlanCache(plan.seed(), offset.pastEpochs());
-    newPlans.compileOn(task -> time.after(COMPILING_MS, task));
+    this.plans = new PlanCache(plan.seed(), offset.pastEpochs());
+    plans.compileOn(task -> time.after(COMPILING_MS, task));
     this.nonces = new SplittableRandom(plan.seed());
     this.seats = new VirtualMonitor[layout.capacity()][Address.REPLICAS];
     for (int node = 0; node < layout.nodes(); node++) {
@@ -129,7 +122,7 @@ public final class VirtualCluster {
                           layout,
                           partition,
                           first,
-                          conditions.budget().bytesFor(HeapShare.PENDING_SETS))
+                          conditions.budget().heap().partOf(HeapShare.PENDING_SETS))
                       .withShelfSizes(shelfSizes),
               offset.feeding(sink),
               conditions.nanosPerFailure()));
@@ -172,27 +165,6 @@ public final class VirtualCluster {
   /** Says, before the start, that each journal has one replica, which may {@link #loseDisk}. */
   public void useLocalJournals() {
     localJournals = true;
-  }
-
-  /**
-   * Says, before the start, that the rules are compiled once, and not by each monitor for itself.
-   */
-  public void sharePlans() {
-    sharedPlans = new PlanCache(plan.seed(), offset.pastEpochs());
-  }
-
-  /** Says which monitors are started from now on. */
-  public void use(Core chosen) {
-    core = chosen;
-  }
-
-  /** Stops every monitor, deposed ones too. Those that are started later are of the new core. */
-  public void upgrade() {
-    Arrays.stream(seats)
-        .flatMap(Arrays::stream)
-        .filter(Objects::nonNull)
-        .forEach(VirtualMonitor::stop);
-    core = Core.NEW;
   }
 
   /** Gives every participant's lead to its first seat. */
@@ -277,9 +249,7 @@ public final class VirtualCluster {
 
   /** A change, with how far back its monitors read on either side of it. */
   public Proposal proposal(Rulebook.Version base, Amendment change) {
-    return core == Core.NEW
-        ? Plans.propose(base, change)
-        : obligo.monitor.plan.Plans.propose(base, change);
+    return Plans.propose(base, change);
   }
 
   /** Puts a proposal to the leader of the control log, if it has one. There may be no answer. */
@@ -391,19 +361,15 @@ public final class VirtualCluster {
         layout.isHub(participant)
             ? partitionOf(participant).stateMachine().rulebook()
             : Rulebook.of(plan.ruleSet());
-    return core == Core.NEW ? ofNewCore(replica, known, wire) : ofOldCore(replica, known, wire);
-  }
 
-  private Monitor ofNewCore(VirtualMonitor replica, Rulebook known, Wire wire) {
-    Address self = replica.address();
     var context =
-        new obligo.engine.MonitorContext(
+        new MonitorContext(
             layout,
             self,
             replica.term(),
             nonces.nextLong(),
             known,
-            newPlans,
+            plans,
             Throttle.NONE,
             plan.tuning().epochMs(),
             plan.tuning().checkpointEpochs(),
@@ -411,57 +377,18 @@ public final class VirtualCluster {
             limitsOf(self),
             conditions.listenerOf(self));
     if (!layout.isHub(self.participant())) {
-      return new obligo.engine.NodeMonitor(
+      return new NodeMonitor(
           context, journalOf(replica), stores.openFor(replica, !localJournals), wire);
     }
-    var hub = new obligo.engine.HubMonitor(context, logOf(replica), controlLinkOf(replica), wire);
+    var hub = new HubMonitor(context, logOf(replica), controlLinkOf(replica), wire);
     partitionOf(self.participant()).introduce(hub::startCold);
     return hub;
   }
 
-  /**
-   * A monitor that is given a small heap has the rooms that such a process would give it, and one
-   * with little work a step takes steps that are as much smaller.
-   */
   private CatchUpLimits limitsOf(Address seat) {
     Budget budget = conditions.budgetOf(seat);
     CatchUpLimits given = conditions.catchUpLimits();
-    if (!given.equals(CatchUpLimits.USUAL)) {
-      return given;
-    }
-    CatchUpLimits sized =
-        budget.heapBytes() < Budget.DEFAULT.heapBytes()
-            ? CatchUpLimits.of(budget.heap().process())
-            : given;
-    double share = Math.min(1, (double) budget.workAStep() / Budget.DEFAULT.workAStep());
-    return sized.withWorkAStep(
-        Math.max(CatchUpLimits.TINY.workAStep(), (int) (share * given.workAStep())));
-  }
-
-  private Monitor ofOldCore(VirtualMonitor replica, Rulebook known, Wire wire) {
-    Address self = replica.address();
-    int participant = self.participant();
-    var context =
-        new MonitorContext(
-            layout,
-            self,
-            localJournals && !layout.isHub(participant),
-            replica.term(),
-            nonces.nextLong(),
-            known,
-            sharedPlans == null ? new PlanCache(plan.seed(), offset.pastEpochs()) : sharedPlans,
-            plan.tuning(),
-            conditions.budgetOf(self),
-            task -> replica.afterTurn(() -> time.after(COMPILING_MS, task)),
-            tasks -> tasks.forEach(Runnable::run),
-            Throttle.NONE,
-            conditions.listenerOf(self));
-    if (layout.isHub(participant)) {
-      var hub = new HubMonitor(context, logOf(replica), controlLinkOf(replica), wire);
-      partitionOf(participant).introduce(hub::startCold);
-      return hub;
-    }
-    return new NodeMonitor(context, journalOf(replica), wire);
+    return given.equals(CatchUpLimits.USUAL) ? budget.limits() : given;
   }
 
   private SavedEpochs journalOf(VirtualMonitor node) {
@@ -493,19 +420,14 @@ public final class VirtualCluster {
         send(from, new Address(to.participant(), seat), packet);
       }
     } else {
-      Core sender = core;
+
       conditions.carry(
-          from,
-          to,
-          packet,
-          delayMs -> time.after(delayMs, () -> deliver(sender, from, to, packet)));
+          from, to, packet, delayMs -> time.after(delayMs, () -> deliver(from, to, packet)));
     }
   }
 
-  private void deliver(Core sender, Address from, Address to, byte[] packet) {
-    if (sender != core) {
-      return; // Processes of different cores do not connect.
-    }
+  private void deliver(Address from, Address to, byte[] packet) {
+
     VirtualMonitor receiver = seats[to.participant()][to.replica()];
     if (Relay.takes(packet)) {
       Relay.forward(layout, to, from, packet, (next, passed) -> send(to, next, passed));

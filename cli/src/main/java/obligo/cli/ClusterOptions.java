@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import obligo.cli.cluster.DataFolder;
 import obligo.cli.cluster.LocalCluster;
-import obligo.engine.Core;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.model.Topology;
@@ -68,29 +67,7 @@ public final class ClusterOptions {
       description = "Change a limit on what a ledger may send, such as max_epoch_events=1000000.")
   Map<String, Long> limits = new LinkedHashMap<>();
 
-  /**
-   * What new gains, why it is off and when to use it: {@link Settings#core}, and
-   * journal/new-core-on-real-processes.md.
-   */
-  @Option(
-      names = "--core",
-      paramLabel = "old|new",
-      description =
-          "The new core knows the whole language. It takes over a cluster of the old one, for good. Default: old.")
-  @Nullable Core core;
-
   @Mixin FirstEpochOption firstEpoch = new FirstEpochOption();
-
-  /** Reads a user's folder, and refuses rules that the cluster's core could not monitor. */
-  public WorkloadFolder load(Path folder, Settings base) {
-    WorkloadFolder workload = WorkloadFolder.loadAnyForms(folder);
-    coreOr(base).requireFitFor(workload.ruleSet());
-    return workload;
-  }
-
-  private Core coreOr(Settings base) {
-    return core == null ? base.core() : core;
-  }
 
   public LocalCluster start(WorkloadFolder workload, Path data)
       throws IOException, InterruptedException {
@@ -112,7 +89,6 @@ public final class ClusterOptions {
     }
 
     return base.withLimits(changed.check())
-        .withCore(coreOr(base))
         .withTimetable(base.timetable().with(firstEpoch.ofANewCluster(workload)))
         .withJournal(journal == null ? base.journal() : journal)
         .withUndeclaredTypes(undeclaredTypes || base.undeclaredTypes())

@@ -25,6 +25,7 @@ import obligo.model.BadInput;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
@@ -54,7 +55,18 @@ public final class Obligo {
   @CommandLine.Option(names = "--version", versionHelp = true, description = "Show the version.")
   boolean version;
 
+  @CommandLine.Spec CommandSpec spec = CommandSpec.create();
+
   private Obligo() {}
+
+  /** Released commands could choose between two cores. */
+  @CommandLine.Option(names = "--core", hidden = true, scope = ScopeType.INHERIT)
+  void requireTheCore(String core) {
+    if (!core.equalsIgnoreCase("new")) {
+      throw new ParameterException(
+          spec.commandLine(), "there is only one core now, so leave out --core");
+    }
+  }
 
   public static void main(String[] arguments) {
     Thread.setDefaultUncaughtExceptionHandler(

@@ -48,12 +48,17 @@ class CommandsTest {
   @MethodSource("recipes")
   void aRecipeIsTidyAndItsScenariosPass(Path recipe) {
     assertThat(run("fmt", "--check", recipe)).isEqualTo(new Outcome(0, "", ""));
-    boolean needsNewCore =
-        recipe.getFileName().toString().matches("conditions|sum|spread|order|saga");
-    for (String core : needsNewCore ? List.of("new") : List.of("old", "new")) {
-      Outcome tested = run("test", recipe, "--core", core);
-      assertThat(tested.status()).as(tested.toString()).isZero();
-    }
+    Outcome tested = run("test", recipe);
+    assertThat(tested.status()).as(tested.toString()).isZero();
+  }
+
+  @Test
+  void aCommandThatNamesTheNewCoreWorksAndOneThatNamesTheOldIsRefused() {
+    Path recipe = EXAMPLES.resolve("saga");
+    assertThat(run("check", recipe, "--core", "new")).isEqualTo(run("check", recipe));
+    Outcome refused = run("check", recipe, "--core", "old");
+    assertThat(refused.status()).isEqualTo(2);
+    assertThat(refused.toString()).contains("leave out --core");
   }
 
   @Test

@@ -23,7 +23,6 @@ import obligo.client.Ledger;
 import obligo.client.LoggedVerdict;
 import obligo.client.Operator;
 import obligo.client.Subscriber;
-import obligo.engine.Core;
 import obligo.formats.VerdictQuery;
 import obligo.language.WorkloadFolder;
 import obligo.model.Batch;
@@ -126,9 +125,9 @@ class LiveChangeTest {
   private LocalCluster up() throws IOException, InterruptedException {
     LocalCluster cluster =
         LocalCluster.start(
-            WorkloadFolder.loadAnyForms(folder.resolve("rules")),
+            WorkloadFolder.load(folder.resolve("rules")),
             folder.resolve("data"),
-            Settings.DEFAULT.withCore(Core.NEW),
+            Settings.DEFAULT,
             Set.of());
     var _ =
         threads.submit(

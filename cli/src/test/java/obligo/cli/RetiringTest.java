@@ -17,7 +17,6 @@ import obligo.cli.cluster.LocalCluster;
 import obligo.cli.operate.RulesCommand;
 import obligo.cli.operate.SkipCommand;
 import obligo.client.Operator;
-import obligo.engine.Core;
 import obligo.engine.Tuning;
 import obligo.formats.Json;
 import obligo.language.WorkloadFolder;
@@ -49,7 +48,6 @@ class RetiringTest {
           Timetable.DEFAULT,
           IngestLimits.DEFAULT,
           Tuning.DEFAULT,
-          Core.NEW,
           "");
 
   @TempDir Path folder;
@@ -132,7 +130,7 @@ class RetiringTest {
   }
 
   private LocalCluster up(Settings settings) throws IOException, InterruptedException {
-    var workload = WorkloadFolder.loadAnyForms(folder.resolve("rules"));
+    var workload = WorkloadFolder.load(folder.resolve("rules"));
     var cluster = LocalCluster.start(workload, folder.resolve("data"), settings, Set.of());
     operator = new Operator(cluster.connection().any());
     return cluster;

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * The monitor of a partition's leader: the verdict log's server, a router, and the owner of some of
  * the rules that no event triggers.
  */
-public final class HubMonitor implements Hub {
+public final class HubMonitor implements Monitor {
   /** A record with no verdict waits so long. */
   private static final int IDLE_WAIT_MS = 500;
 
@@ -105,7 +105,7 @@ public final class HubMonitor implements Hub {
         new HubCheckpoints(context, producer, epoch -> membership.setLowWatermark(self, epoch));
   }
 
-  @Override
+  /** See {@link VerdictLogServer#startCold}. */
   public void startCold(Runnable whenChecked) {
     logServer.startCold(whenChecked);
   }

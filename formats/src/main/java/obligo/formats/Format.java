@@ -57,15 +57,15 @@ public enum Format {
   CONTROL_LOG(Scope.STORED, 'K', 1, 5),
 
   /**
-   * What a monitor saves for its successor. Version 12 says how late a trigger came. Version 13
-   * adds other nodes' late events, and the gaps that keep states.
+   * What a monitor of the old core saved for its successor. It is only read. Version 12 says how
+   * late a trigger came. Version 13 adds other nodes' late events, and the gaps that keep states.
    */
   CHECKPOINT(Scope.STORED, 'C', 11, 13),
 
-  /** The residuals that a hub of the new core logs. Version 3 adds the late events. */
+  /** The residuals that a hub logs. Version 3 adds the late events. */
   HUB_CHECKPOINT(Scope.STORED, 'H', 1, 3),
 
-  /** The states that a node's settler saves, in the new core. */
+  /** The states that a node's settler saves. */
   NODE_CHECKPOINT(Scope.STORED, 'N', 1),
   /**
    * The rows of a node's state store, and the commits that change them. From version 3, a row may
@@ -80,10 +80,7 @@ public enum Format {
   /** What the replicas of a Raft group say to each other. */
   REPLICATION(Scope.BETWEEN_PROCESSES, 'P', 6),
 
-  /** What monitors say to each other. */
-  MONITOR_PACKETS(Scope.BETWEEN_PROCESSES, 'M', 20),
-
-  /** What the new core's monitors say in their sessions. */
+  /** What monitors say in their sessions. */
   MONITOR_FRAMES(Scope.BETWEEN_PROCESSES, 'F', 6),
 
   /** The binary body of {@code POST /v1/batches}. */
@@ -104,7 +101,8 @@ public enum Format {
   /** Where the topics' old messages ended when a cluster was made. */
   OFFSETS_AT_BIRTH(Scope.EXTERNAL, 'o', 1),
 
-  DEPLOYMENT_FILE(Scope.EXTERNAL, 'D', 3),
+  /** Version 4 drops the settings of the old core. */
+  DEPLOYMENT_FILE(Scope.EXTERNAL, 'D', 3, 4),
 
   TOKEN_FILE(Scope.EXTERNAL, 'T', 1, 2);
 

@@ -5,7 +5,6 @@ import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 import java.util.Arrays;
-import java.util.Optional;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Tag;
@@ -26,9 +25,6 @@ public @interface KnownBug {
   /** The bug's id, which its file in {@code journal/bugs/} names too. */
   String value();
 
-  /** "old" or "new" if only that core has the bug, so that the test must pass on the other. */
-  String core() default "";
-
   /**
    * The assertion that is expected to fail. This pattern must be found in the name of the project's
    * method that made it, a colon, and its message on one line.
@@ -43,8 +39,8 @@ public @interface KnownBug {
     @Override
     public void handleTestExecutionException(ExtensionContext context, Throwable thrown)
         throws Throwable {
-      KnownBug bug = bugOf(context).orElse(null);
-      if (bug == null || !(thrown instanceof AssertionError)) {
+      KnownBug bug = bugOf(context);
+      if (!(thrown instanceof AssertionError)) {
         throw thrown;
       }
       String failure = describe(thrown);
@@ -56,17 +52,14 @@ public @interface KnownBug {
 
     @Override
     public void afterTestExecution(ExtensionContext context) {
-      if (context.getExecutionException().isEmpty()
-          && bugOf(context).filter(bug -> !bug.race()).isPresent()) {
+      if (context.getExecutionException().isEmpty() && !bugOf(context).race()) {
         throw new AssertionError(
             "this test passes, so take away its @KnownBug and the README's line");
       }
     }
 
-    private static Optional<KnownBug> bugOf(ExtensionContext context) {
-      String core = System.getProperty("obligo.core", "old");
-      return Optional.of(context.getRequiredTestMethod().getAnnotation(KnownBug.class))
-          .filter(bug -> bug.core().isEmpty() || bug.core().equals(core));
+    private static KnownBug bugOf(ExtensionContext context) {
+      return context.getRequiredTestMethod().getAnnotation(KnownBug.class);
     }
 
     private static String describe(Throwable failure) {

@@ -28,11 +28,9 @@ public record Amendment(RuleSet next, Difference difference, byte[] bytes) {
   /** The replicas and monitors of a process share one compilation, and the memory that it takes. */
   private static final List<Known> KNOWN = new ArrayList<>();
 
-  /** A change that the default core can make, and under which all open instances finish. */
+  /** A change under which all open instances finish. */
   public static Amendment of(RuleSet base, List<RuleFile> sources, Topology topology) {
-    Amendment change = of(base, sources, topology, List.of());
-    BasicForms.require(change.next);
-    return change;
+    return of(base, sources, topology, List.of());
   }
 
   /**

@@ -3,27 +3,14 @@ package obligo.language;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import obligo.model.BadInput;
 
 /**
- * The part of the language that the default core monitors: {@linkplain FieldTest.Simple simple
- * tests}, counts that are compared with an int, and no bound event but the trigger.
+ * The part of the language that rehearsals and the indexed oracle know: {@linkplain
+ * FieldTest.Simple simple tests}, counts that are compared with an int, and no bound event but the
+ * trigger.
  */
 public final class BasicForms {
   private BasicForms() {}
-
-  /** Throws {@link BadInput} if a rule goes beyond them. */
-  public static void require(RuleSet ruleSet) {
-    for (Rule rule : ruleSet.rules()) {
-      Optional<String> form = otherFormIn(rule);
-      if (form.isPresent()) {
-        throw new BadInput(
-            ("the rule '%s' uses %s, which the default core does not monitor. check, test,"
-                    + " backtest, replay, simulate and a new cluster's up take it with --core new; see docs/cores.md")
-                .formatted(rule.name(), form.get()));
-      }
-    }
-  }
 
   /** The first thing in a rule that goes beyond them, in words. */
   public static Optional<String> otherFormIn(Rule rule) {
@@ -31,7 +18,7 @@ public final class BasicForms {
     return Stream.concat(others(tests), others(rule.formula())).findFirst();
   }
 
-  /** For code that runs only after {@link #require} to throw. */
+  /** For code that is given only rules of these forms to throw. */
   public static IllegalArgumentException unexpected(Object form) {
     return new IllegalArgumentException("Only the basic forms may come here: " + form);
   }

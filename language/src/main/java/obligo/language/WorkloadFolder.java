@@ -17,15 +17,8 @@ import obligo.model.Topology;
  * The rules are in {@code rules.obl}, in the {@code *.obl} files under {@code rules/}, or in both.
  */
 public record WorkloadFolder(Path path, List<RuleFile> sources, RuleSet ruleSet) {
-  /** Reads and compiles a user's folder for the default core, or throws {@link BadInput}. */
+  /** Reads and compiles a user's folder, or throws {@link BadInput}. */
   public static WorkloadFolder load(Path path) {
-    WorkloadFolder folder = loadAnyForms(path);
-    BasicForms.require(folder.ruleSet);
-    return folder;
-  }
-
-  /** The same, where the rules may go beyond the {@linkplain BasicForms basic forms}. */
-  public static WorkloadFolder loadAnyForms(Path path) {
     WorkloadFolder folder = compile(path);
     folder.sources.forEach(ThousandsSeparators::refuse);
     return folder;

@@ -200,24 +200,6 @@ paths:
         "503": {$ref: "#/components/responses/Later"}
         4XX: {$ref: "#/components/responses/Refused"}
 
-  /v1/inquiries/subformulas:
-    post:
-      operationId: inquireSubformulas
-      tags: [internal]
-      summary: A step of `explain`, for the subformulas that an owner remembers sending. Its form may change.
-      x-role: reader
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema: {type: object, required: [node, rule, epoch, index]}
-            example: {node: a, rule: answered, epoch: 0, index: 1}
-      responses:
-        "200": {description: The answer., content: {application/json: {schema: {type: object, required: [known, subformulas]}}}}
-        "429": {$ref: "#/components/responses/Later"}
-        "503": {$ref: "#/components/responses/Later"}
-        4XX: {$ref: "#/components/responses/Refused"}
-
   /v1/inquiries/stored:
     post:
       operationId: inquireStored
@@ -806,17 +788,6 @@ components:
             verdict: {type: string, enum: [met, broken, undecided]}
             reason: {type: [string, "null"]}
             trigger: {oneOf: [{$ref: "#/components/schemas/Event"}, {type: "null"}]}
-        subformulas:
-          description: The parts of the rule that travelled whole. All else was asked for as atoms. Null if the owner cannot say.
-          type: [array, "null"]
-          items:
-            type: object
-            required: [formula, fields, to]
-            properties:
-              formula: {type: string}
-              fields: {$ref: "#/components/schemas/Texts"}
-              to: {type: string, description: The node or partition that was to progress it.}
-              through: {type: [string, "null"], description: The partition whose hub passed it on.}
         obligations: {type: array, items: {$ref: "#/components/schemas/Obligation"}}
         steps:
           description: What was left to prove after each epoch. Quiet epochs in a row make one step.
@@ -1154,10 +1125,10 @@ components:
         monitoring: {$ref: "#/components/schemas/Traffic"}
         copy: {$ref: "#/components/schemas/Traffic"}
         obligations:
-          description: How many its owners have sent to other monitors, in each of the two forms.
+          description: How many its owners have sent to other monitors.
           type: object
-          required: [atoms, subformulas]
-          properties: {atoms: {type: integer, format: int64}, subformulas: {type: integer, format: int64}}
+          required: [atoms]
+          properties: {atoms: {type: integer, format: int64}}
         replicas:
           type: array
           items:

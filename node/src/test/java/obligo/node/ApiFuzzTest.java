@@ -141,7 +141,6 @@ class ApiFuzzTest {
         "inquiries/matches {'node':'a','from':0,'to':9,'lookups':[{'query':1,'name':'open','from':0,'to':3,'tests':[{'field':'id','comparison':'EQUAL','values':['7']}]}]}",
         "inquiries/open {'node':'a','key':'7','from':0,'entry':0,'to':9,'limit':5}",
         "inquiries/stored {'node':'a','rule':'answered','epoch':0,'index':0}",
-        "inquiries/subformulas {'node':'a','rule':'answered','epoch':0,'index':0}",
         "inquiries/evidence {'nodes':['a'],'key':'1','from':0,'to':9,'limit':5,'forward':true}",
         "inquiries/instances {'node':'a','hit':{'epoch':0,'index':0,'event':" + ASK + "}}",
         "rules {'dry_run':true,'base':1,'abandon':[],'topology':{'nodes':['a','b','c']},'files':[{'name':'r.obl','text':'"

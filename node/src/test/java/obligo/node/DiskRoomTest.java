@@ -6,13 +6,10 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
-import obligo.engine.Core;
 import obligo.node.deployment.Settings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -25,10 +22,9 @@ class DiskRoomTest {
   @TempDir Path folder;
   private long epoch;
 
-  @ParameterizedTest
-  @EnumSource(Core.class)
-  void eventsWaitWhileOnlyTheLogsDisksAreShort(Core core) throws IOException {
-    try (var cluster = new LocalServers(folder, Settings.DEFAULT.withCore(core))) {
+  @Test
+  void eventsWaitWhileOnlyTheLogsDisksAreShort() throws IOException {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT)) {
       var root = (ObjectNode) JsonMapper.shared().readTree(cluster.file);
       root.withObject("/settings/limits").put("min_free_disk_mib", 1L << 39);
       Path withNoRoom = folder.resolve("short.json");
@@ -52,7 +48,7 @@ class DiskRoomTest {
   void statusNamesWhatJournalsAreKeptFor() throws IOException {
     String rules =
         LocalServers.RULES + "rule asked on r: reply at b expect once[0,100] ask(id == r.id) at a";
-    try (var cluster = new LocalServers(folder, Settings.DEFAULT.withCore(Core.NEW), rules)) {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT, rules)) {
       cluster.trimSoon().startAll();
       assertThat(cluster.status("a").journalsKeptFor()).isEmpty();
 

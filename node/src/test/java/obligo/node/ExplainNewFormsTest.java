@@ -8,7 +8,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
-import obligo.engine.Core;
 import obligo.engine.explain.InstanceHistory.Obligation;
 import obligo.engine.explain.InstanceHistory.Step;
 import obligo.node.deployment.Settings;
@@ -42,7 +41,7 @@ class ExplainNewFormsTest {
 
   @BeforeAll
   void start(@TempDir Path folder) throws IOException {
-    cluster = new LocalServers(folder, Settings.DEFAULT.withCore(Core.NEW), RULES).startAll();
+    cluster = new LocalServers(folder, Settings.DEFAULT, RULES).startAll();
     String memo = "x".repeat(1000);
     send("a", 0, 9, auth(1, ""), auth(2, "pay now"), auth(3, memo + " now"), auth(4, memo));
     send("b", 0, 0, capture(1, 60, 71), capture(2, 5, 72));

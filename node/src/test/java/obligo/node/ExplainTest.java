@@ -10,10 +10,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import obligo.engine.Core;
 import obligo.engine.Tuning;
 import obligo.engine.explain.InstanceHistory;
-import obligo.engine.explain.Travel;
 import obligo.node.deployment.IngestLimits;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Timetable;
@@ -36,7 +34,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(120)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-abstract class ExplainTest {
+class ExplainTest {
   private static final String RULES =
       """
       event ask(id: int, tag: text)
@@ -52,13 +50,8 @@ abstract class ExplainTest {
   private static final String BROKEN = "rule=answered&node=a&epoch=0&index=1";
   private static final String OPEN = "rule=answered&node=a&epoch=8&index=0";
 
-  private final Core core;
   private LocalServers cluster;
   private long next = 10;
-
-  ExplainTest(Core core) {
-    this.core = core;
-  }
 
   @BeforeAll
   void start(@TempDir Path folder) throws IOException {
@@ -74,18 +67,7 @@ abstract class ExplainTest {
             true,
             Timetable.DEFAULT,
             IngestLimits.DEFAULT,
-            new Tuning(
-                100,
-                100,
-                true,
-                Tuning.ADAPTIVE,
-                Tuning.Choice.WHEN_CHEAPER,
-                Tuning.Choice.WHEN_CHEAPER,
-                1000,
-                8,
-                5,
-                2),
-            core,
+            new Tuning(100, Tuning.ADAPTIVE, 5),
             "");
     cluster = new LocalServers(folder, settings, RULES).startAll();
     send("a", "'epoch':0,'through':7,'events':[" + ask(1) + "," + ask(2) + "]");
@@ -142,20 +124,9 @@ abstract class ExplainTest {
 
   @ParameterizedTest
   @CsvSource({"0, met", "8, open"})
-  void theSubformulaThatTravelledIsShownWithItsSettler(int epoch, String outcome) {
+  void aCountIsExplainedWhetherItIsMetOrOpen(int epoch, String outcome) {
     String query = "rule=rare&node=c&index=0&epoch=" + epoch;
-    Await.until("c has started the instance", () -> explain(query).subformulas() != null);
-    Explanation told = explain(query);
-
-    assertThat(told.outcome()).isEqualTo(outcome);
-    if (core == Core.NEW) {
-      assertThat(told.subformulas()).as("it sends only atoms").isEmpty();
-      return;
-    }
-    assertThat(told.subformulas())
-        .extracting(Travel.Part::formula, Travel.Part::fields, Travel.Part::to)
-        .containsExactly(tuple("count[0,5](reply(id == q.id) at b) <= 50", List.of("id"), "b"));
-    assertThat(explain(MET).subformulas()).isEmpty();
+    assertThat(explain(query).outcome()).isEqualTo(outcome);
   }
 
   @Test
@@ -270,11 +241,11 @@ abstract class ExplainTest {
 
   @Test
   @Order(Order.DEFAULT + 3)
-  void aRestartedOwnerDoesNotClaimThatAtomsTravelled() throws IOException {
+  void aRestartedOwnerTellsTheSameOutcome() throws IOException {
     cluster.stop("a");
     cluster.start("a");
 
-    assertThat(explain(MET).subformulas()).isEqualTo(core == Core.OLD ? null : List.of());
+    assertThat(explain(MET).outcome()).isEqualTo("met");
   }
 
   @Test

@@ -37,7 +37,7 @@ class IndexedLogTest {
         Await.until("it is saved", () -> cluster.post("a", batch).statusCode() == 200);
       }
       Await.until("all is logged", () -> read(cluster, "only=met").size() == 2 * RULES);
-      // The new core may log an earlier epoch's verdicts after a later one's.
+      // A monitor may log an earlier epoch's verdicts after a later one's.
       Await.until("so are the broken", () -> cluster.status("c").settled());
 
       var failures = ReportJson.read(cluster.get("c", "/v1/failures").body(), Failures.class);

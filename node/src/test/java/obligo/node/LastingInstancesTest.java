@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import obligo.engine.Core;
 import obligo.engine.explain.InstanceHistory;
 import obligo.formats.Json;
 import obligo.node.deployment.Settings;
@@ -36,7 +35,7 @@ class LastingInstancesTest {
 
   @Test
   void theyOutliveTheirJournalsAFailoverAndTheLossOfEveryDiskInTurn() throws IOException {
-    Settings settings = Settings.DEFAULT.withCore(Core.NEW);
+    Settings settings = Settings.DEFAULT;
     try (var cluster = new LocalServers(folder, settings, RULES).startAll()) {
       send(cluster, events("hold", 0, HOLDS), "");
       for (String process : NODES) {
@@ -73,8 +72,7 @@ class LastingInstancesTest {
 
   @Test
   void oneThatOnlyTheStoreHasIsExplainedAndFound() throws IOException {
-    try (var cluster =
-        new LocalServers(folder, Settings.DEFAULT.withCore(Core.NEW), RULES).startAll()) {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT, RULES).startAll()) {
       send(cluster, events("capture", 0, 3) + "," + events("hold", 0, HOLDS), "");
       send(cluster, "", events("capture", 10, 20));
       Await.until(
@@ -139,8 +137,7 @@ class LastingInstancesTest {
   @Test
   void theLogKeepsThemOnDiskThroughTheLossOfEveryDiskInTurn() throws IOException {
     int holds = 6_000;
-    try (var cluster =
-        new LocalServers(folder, Settings.DEFAULT.withCore(Core.NEW), RULES).startAll()) {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT, RULES).startAll()) {
       send(cluster, events("hold", 0, holds), "");
       for (int seat = 0; seat < 3; seat++) {
         String process = "log-" + seat;

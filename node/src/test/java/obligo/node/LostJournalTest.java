@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import obligo.engine.Core;
 import obligo.formats.Json;
 import obligo.node.deployment.Settings;
 import obligo.node.host.LeaseRanks;
@@ -19,7 +18,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(180)
 class LostJournalTest {
@@ -31,10 +29,10 @@ class LostJournalTest {
    * With no epoch kept, the three disks are empty. Each restart adds a Raft term to what is lost.
    */
   @ParameterizedTest
-  @CsvSource({"0, 0, OLD", "2, 0, OLD", "0, 4, OLD", "2, 0, NEW", "0, 4, NEW"})
-  void aJournalThatIsBehindTheLogAnswersNothingUntilItsLossIsAccepted(
-      int kept, int restarts, Core core) throws IOException {
-    try (var cluster = new LocalServers(folder, Settings.DEFAULT.withCore(core)).startAll()) {
+  @CsvSource({"0, 0", "2, 0", "0, 4"})
+  void aJournalThatIsBehindTheLogAnswersNothingUntilItsLossIsAccepted(int kept, int restarts)
+      throws IOException {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT).startAll()) {
       save(cluster, "{'node':'a','epoch':0,'through':1}");
       if (kept > 0) {
         changeTheJournal(
@@ -245,9 +243,8 @@ class LostJournalTest {
   }
 
   /** The other journals keep only what the lost checkpoint had not summed up. */
-  @ParameterizedTest
-  @EnumSource(Core.class)
-  void anOldInstanceWhoseCheckpointIsLostHoldsUpNoOtherRule(Core core) throws IOException {
+  @Test
+  void anOldInstanceWhoseCheckpointIsLostHoldsUpNoOtherRule() throws IOException {
     String rules =
         """
         event ask(id: int)
@@ -256,7 +253,7 @@ class LostJournalTest {
         rule answered on q: ask at a expect eventually[0,2] reply(id == q.id) at b
         rule filled on o: order at a expect eventually[0,1000000] reply(id == o.id) at b
         """;
-    try (var cluster = new LocalServers(folder, Settings.DEFAULT.withCore(core), rules)) {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT, rules)) {
       cluster.trimSoon().startAll();
       String order =
           "{'node':'a','epoch':0,'events':[{'type':'order','id':1},{'type':'order','id':2}]}";
@@ -265,7 +262,7 @@ class LostJournalTest {
       save(cluster, "{'node':'c','epoch':0}");
       var next = new AtomicInteger(1);
       Await.until(
-          "b's journal is trimmed, if this core trims it",
+          "b's journal is trimmed",
           () -> {
             int from = next.getAndAdd(5);
             SEATS.forEach(
@@ -273,7 +270,7 @@ class LostJournalTest {
                     save(
                         cluster,
                         "{'node':'%s','epoch':%d,'through':%d}".formatted(node, from, from + 4)));
-            return (core == Core.NEW && from > 200)
+            return (from > 200)
                 || cluster.postToLeader("{'node':'b','epoch':0}").statusCode() == 409;
           });
 
@@ -295,7 +292,7 @@ class LostJournalTest {
         Await.until("it is saved", () -> cluster.postToLeader(silence).statusCode() == 200);
       }
       Await.until("the other has its deadline", () -> verdicts(cluster).size() == 3);
-      assertThat(verdicts(cluster)).contains(core == Core.OLD ? "0.1 undecided" : "0.1 broken");
+      assertThat(verdicts(cluster)).contains("0.1 broken");
     }
   }
 

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
-import obligo.engine.Core;
 import obligo.formats.Folders;
 import obligo.formats.Json;
 import obligo.golden.KnownBug;
@@ -49,10 +48,9 @@ class LostSiteTest {
   @TempDir Path folder;
   private int epoch;
 
-  @ParameterizedTest
-  @EnumSource(Core.class)
-  void theRestTrimAndRestartAndTheSitesSuccessorsGoOnAfterAGap(Core core) throws IOException {
-    try (LocalServers cluster = inThreeSites(core).startAll()) {
+  @Test
+  void theRestTrimAndRestartAndTheSitesSuccessorsGoOnAfterAGap() throws IOException {
+    try (LocalServers cluster = inThreeSites().startAll()) {
       save(
           cluster, "{'node':'a','epoch':0,'events':[{'type':'ask','id':1},{'type':'ask','id':2}]}");
       save(cluster, "{'node':'b','epoch':0,'events':[{'type':'reply','id':1}]}");
@@ -94,10 +92,9 @@ class LostSiteTest {
     }
   }
 
-  @ParameterizedTest
-  @EnumSource(Core.class)
-  void whatNeedsALostNodeDoesNotWaitForTheLossToBeAccepted(Core core) throws IOException {
-    try (LocalServers cluster = inThreeSites(core)) {
+  @Test
+  void whatNeedsALostNodeDoesNotWaitForTheLossToBeAccepted() throws IOException {
+    try (LocalServers cluster = inThreeSites()) {
       startWithoutTheWest(cluster);
       askAt(cluster, "c", 0);
       Await.until("b has a stand-in", () -> verdicts(cluster).size() == 1);
@@ -156,7 +153,7 @@ class LostSiteTest {
   @CsvSource({"0, 2", "110000, 1"})
   void aLedgerGoesOnAfterTheGapAtAnyAgeAndAfterAnyNumberOfReplacements(int age, int replacements)
       throws IOException {
-    try (LocalServers cluster = inThreeSites(Core.DEFAULT).startAll()) {
+    try (LocalServers cluster = inThreeSites().startAll()) {
       for (String node : SEATS.keySet()) {
         for (int from = 0; from < age; from += 10_000) {
           save(
@@ -329,10 +326,9 @@ class LostSiteTest {
         .toList();
   }
 
-  @ParameterizedTest
-  @EnumSource(Core.class)
-  void aClosedNodeStaysClosedWhileItsSiteIsLostAndOnceThatIsReplaced(Core core) throws IOException {
-    try (LocalServers cluster = inThreeSites(core).startAll()) {
+  @Test
+  void aClosedNodeStaysClosedWhileItsSiteIsLostAndOnceThatIsReplaced() throws IOException {
+    try (LocalServers cluster = inThreeSites().startAll()) {
       save(cluster, "{'node':'b','epoch':0,'events':[{'type':'ask','id':1}],'close':true}");
       Await.until("the close decides it", () -> verdicts(cluster).size() == 1);
       WEST.parallelStream().forEach(cluster::stop);
@@ -414,7 +410,7 @@ class LostSiteTest {
 
   @Test
   void aCloseIsNotAcknowledgedWhileOnlyItsSiteHasIt() throws IOException {
-    try (LocalServers cluster = inThreeSites(Core.DEFAULT).startAll()) {
+    try (LocalServers cluster = inThreeSites().startAll()) {
       askAt(cluster, "b", 0);
       assertThat(positionOf(cluster, "b")).isEqualTo(4);
       cluster.stopAtOnce(List.of("log-1", "log-2"));
@@ -429,7 +425,7 @@ class LostSiteTest {
 
   @Test
   void aNodeThatIsReplacedWithoutLoseSiteClosesWhereItHad() throws IOException {
-    try (LocalServers cluster = inThreeSites(Core.DEFAULT).startAll()) {
+    try (LocalServers cluster = inThreeSites().startAll()) {
       String ask = "{'node':'b','epoch':0,'events':[{'type':'ask','id':1}]";
       save(cluster, ask + ",'close':true}");
       Await.until("the close decides it", () -> verdicts(cluster).size() == 1);
@@ -560,7 +556,7 @@ class LostSiteTest {
 
   @Test
   void aSecondSiteIsNotLostWhileTheLogNeedsIt() throws IOException {
-    try (LocalServers cluster = inThreeSites(Core.DEFAULT)) {
+    try (LocalServers cluster = inThreeSites()) {
       startWithoutTheWest(cluster);
 
       var answer = lose(cluster, "log-1", cluster.deployment().process("log-2").site());
@@ -572,7 +568,7 @@ class LostSiteTest {
 
   @Test
   void aFollowerOfTheControlLogPassesALossOnToItsLeader() throws IOException {
-    try (LocalServers cluster = inThreeSites(Core.DEFAULT)) {
+    try (LocalServers cluster = inThreeSites()) {
       List.of("log-0", "log-1", "log-2").forEach(cluster::start);
       Await.until("the log works", () -> cluster.get("log-0", "/v1/rules").statusCode() == 200);
       String leader = cluster.server("log-0").host().controlLeader().orElse("log-0");
@@ -585,7 +581,7 @@ class LostSiteTest {
 
   @Test
   void aSiteThatAnswersOrIsUnknownIsNotLostAndOneThatIsLostNeverRunsAgain() throws IOException {
-    try (LocalServers cluster = inThreeSites(Core.OLD)) {
+    try (LocalServers cluster = inThreeSites()) {
       List.of("a", "c").forEach(cluster::start);
       assertThat(lose(cluster, "a", "west").body()).contains("400", "a runs there");
       assertThat(lose(cluster, "c", "south").body()).contains("400", "no site named south");
@@ -597,8 +593,8 @@ class LostSiteTest {
     }
   }
 
-  private LocalServers inThreeSites(Core core) throws IOException {
-    return inThreeSites(new LocalServers(folder, Settings.DEFAULT.withCore(core), RULES));
+  private LocalServers inThreeSites() throws IOException {
+    return inThreeSites(new LocalServers(folder, Settings.DEFAULT, RULES));
   }
 
   private static LocalServers inThreeSites(LocalServers cluster) throws IOException {

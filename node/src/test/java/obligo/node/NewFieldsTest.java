@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import obligo.engine.Core;
 import obligo.formats.Json;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.deployment.Settings;
@@ -34,7 +33,7 @@ class NewFieldsTest {
 
   @Test
   void noRuleReadsAFieldWhereANodeMayHaveDroppedIt(@TempDir Path folder) throws IOException {
-    try (var cluster = new LocalServers(folder, Settings.DEFAULT.withCore(Core.NEW)).startAll()) {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT).startAll()) {
       assertThat(cluster.postToLeader(BATCH.formatted(0, 9, 5)).statusCode()).isEqualTo(200);
       assertThat(apply(cluster, 1, DECLARED.replace("?", "")).body()).contains("put a ?");
       assertThat(apply(cluster, 1, DECLARED + RULE.formatted(0)).body())
@@ -86,7 +85,7 @@ class NewFieldsTest {
   @Test
   void aNewFieldHoldsUpNoRuleThatReadsAnOlderOne(@TempDir Path folder) throws IOException {
     String both = DECLARED.replace("fee: int?", "fee: int?, tip: int?");
-    try (var cluster = new LocalServers(folder, Settings.DEFAULT.withCore(Core.NEW)).startAll()) {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT).startAll()) {
       assertThat(apply(cluster, 1, DECLARED).statusCode()).isEqualTo(200);
       assertThat(apply(cluster, 2, DECLARED + RULE.formatted(300)).statusCode()).isEqualTo(200);
       assertThat(cluster.postToLeader(BATCH.formatted(0, 99, 5)).statusCode()).isEqualTo(200);
@@ -103,7 +102,7 @@ class NewFieldsTest {
   @ValueSource(booleans = {false, true})
   void aLocalJournalThatIsLostOrOldDropsNoField(boolean isOld, @TempDir Path folder)
       throws IOException {
-    Settings settings = Settings.DEFAULT.withCore(Core.NEW).withJournal(Settings.JournalMode.LOCAL);
+    Settings settings = Settings.DEFAULT.withJournal(Settings.JournalMode.LOCAL);
     try (var cluster = new LocalServers(folder, settings).startAll()) {
       String bare = "{'node':'a','epoch':0,'events':[{'type':'reply','id':1}]}";
       assertThat(cluster.postToLeader(bare).statusCode()).isEqualTo(200);
@@ -133,7 +132,7 @@ class NewFieldsTest {
   @Test
   void aJournalThatLostEveryDiskCountsAsCheckedOnlyWithItsNoteOfTheFields(@TempDir Path folder)
       throws IOException {
-    try (var cluster = new LocalServers(folder, Settings.DEFAULT.withCore(Core.NEW)).startAll()) {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT).startAll()) {
       assertThat(apply(cluster, 1, DECLARED).statusCode()).isEqualTo(200);
       List<String> seats = cluster.deployment().seats(0);
       cluster.stopAtOnce(seats);

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import obligo.engine.Core;
 import obligo.golden.KnownBug;
 import obligo.node.deployment.AddedNodes;
 import obligo.node.deployment.Deployment;
@@ -26,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(180)
 class NewNodesTest {
-  private static final Settings NEW_CORE = Settings.DEFAULT.withCore(Core.NEW);
+  private static final Settings NEW_CORE = Settings.DEFAULT;
   private static final String RULES = "event ask(of: node)";
 
   @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import obligo.engine.Core;
 import obligo.formats.Json;
 import obligo.node.deployment.Settings;
 import org.junit.jupiter.api.Test;
@@ -23,8 +22,7 @@ class NewStatesTest {
   @Test
   void aRestatementCountsIfItFollowsTheChangeAndNotOtherwise(@TempDir Path folder)
       throws IOException {
-    try (var cluster =
-        new LocalServers(folder, Settings.DEFAULT.withCore(Core.NEW), EVENTS).startAll()) {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT, EVENTS).startAll()) {
       save(cluster, RESTATE.formatted("a", 0, 9));
       Await.until(
           "all nodes answer",

@@ -28,18 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** How a process says "not now", and how an operator ends a wait. */
 @Timeout(180)
 class RefusalsTest {
-  private static final Tuning SHORT_HISTORY_AND_LAG =
-      new Tuning(
-          100,
-          100,
-          true,
-          Tuning.ADAPTIVE,
-          Tuning.Choice.WHEN_CHEAPER,
-          Tuning.Choice.WHEN_CHEAPER,
-          1,
-          4,
-          300,
-          0);
+  private static final Tuning SHORT_HISTORY_AND_LAG = Tuning.DEFAULT;
   private static final int BODY_BYTES = 16 << 20;
 
   /** One more than the largest heap has room for. */

@@ -7,13 +7,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
-import obligo.engine.Core;
 import obligo.node.deployment.Settings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** On the new core, the instances that wait for a silent ledger move to the state store. */
+/** The instances that wait for a silent ledger move to the state store. */
 @Timeout(180)
 class SilentLedgerTest {
   private static final String RULES =
@@ -29,8 +28,7 @@ class SilentLedgerTest {
   @Test
   void theWorkOfStoringThemGetsNoOtherLedgerRefused(@TempDir Path folder)
       throws IOException, InterruptedException {
-    try (var cluster =
-        new LocalServers(folder, Settings.DEFAULT.withCore(Core.NEW), RULES).startAll()) {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT, RULES).startAll()) {
       for (int epoch = 0; epoch < 100; epoch++) {
         save(cluster, "'epoch':%d,'events':[%s]".formatted(epoch, ASKS));
       }

@@ -30,7 +30,6 @@ class LayeringTest {
           "transport",
           "migration",
           "engine",
-          "monitor",
           "storage",
           "backtest",
           "client",
@@ -45,7 +44,6 @@ class LayeringTest {
     "obligo.planner..",
     "obligo.protocol..",
     "obligo.control..",
-    "obligo.monitor..",
     "obligo.transport..",
     "obligo.verdicts.."
   };
@@ -140,10 +138,10 @@ class LayeringTest {
   }
 
   @Test
-  void onlyRecordsAndMessagesUseTheArithmeticCoder() {
+  void onlyRecordsUseTheArithmeticCoder() {
     noClasses()
         .that()
-        .resideOutsideOfPackages("obligo.verdicts..", "obligo.monitor.protocol")
+        .resideOutsideOfPackage("obligo.verdicts..")
         .should()
         .dependOnClassesThat()
         .resideInAPackage("obligo.verdicts.coding")

@@ -8,8 +8,8 @@ import java.util.List;
 import obligo.backtest.Backtest;
 import obligo.cli.FirstEpochOption;
 import obligo.cli.Subcommand;
+import obligo.cli.UsersFolder;
 import obligo.cli.trace.Trace;
-import obligo.engine.Core;
 import obligo.formats.VerdictFrame;
 import obligo.formats.VerdictJson;
 import obligo.formats.Versions;
@@ -43,28 +43,17 @@ public final class BacktestCommand implements Subcommand {
 
   @Mixin FirstEpochOption firstEpoch = new FirstEpochOption();
 
-  @Mixin CoreOption monitors = new CoreOption();
-
   @Override
   public Integer call() throws IOException {
-    WorkloadFolder workload = monitors.load(folder);
+    WorkloadFolder workload = UsersFolder.load(folder);
     System.err.print(
-        print(
-            monitors.core,
-            workload,
-            firstEpoch.offset(workload.ruleSet()),
-            allowUndeclared,
-            System.out));
+        print(workload, firstEpoch.offset(workload.ruleSet()), allowUndeclared, System.out));
     return 0;
   }
 
   /** Writes every verdict of a folder as a line of JSON, and returns its {@link Trace#report}. */
   public static String print(
-      Core core,
-      WorkloadFolder folder,
-      EpochOffset offset,
-      boolean allowUndeclared,
-      OutputStream out)
+      WorkloadFolder folder, EpochOffset offset, boolean allowUndeclared, OutputStream out)
       throws IOException {
     RuleSet rules = folder.ruleSet();
     var vocabulary = new Vocabulary(rules.schema(), rules.topology(), allowUndeclared);
@@ -75,7 +64,7 @@ public final class BacktestCommand implements Subcommand {
             Versions.of(new VerdictFrame.Version(1, 0, names, rules.schema())),
             new BufferedOutputStream(out, 1 << 16));
     try (var trace = new Trace(folder, vocabulary, offset)) {
-      Backtest.run(core, rules, trace.offset(), trace.ledgers(), lines);
+      Backtest.run(rules, trace.offset(), trace.ledgers(), lines);
       return trace.report();
     } finally {
       lines.flush();

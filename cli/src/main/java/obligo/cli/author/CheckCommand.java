@@ -7,19 +7,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import obligo.cli.Subcommand;
-import obligo.cli.plan.OldOutlines;
+import obligo.cli.UsersFolder;
 import obligo.cli.plan.Outlines;
 import obligo.cli.plan.RuleOutline;
 import obligo.cli.traffic.Floorplan;
 import obligo.cli.traffic.TrafficPrediction;
-import obligo.engine.Core;
 import obligo.formats.Json;
 import obligo.language.RuleSet;
-import obligo.language.Rulebook;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.model.Layout;
-import obligo.monitor.plan.PlanCache;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.Settings;
@@ -27,7 +24,6 @@ import obligo.sources.ClockWarnings;
 import obligo.sources.Sources;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -71,31 +67,22 @@ public final class CheckCommand implements Subcommand {
       description = "Predict for its sites, partitions and settings. Default: four sites.")
   @Nullable Path deploymentFile;
 
-  @Mixin CoreOption monitors = new CoreOption();
-
   @Override
   public Integer call() throws IOException {
-    WorkloadFolder workload = monitors.load(folder);
+    WorkloadFolder workload = UsersFolder.load(folder);
     RuleSet rules = workload.ruleSet();
     Sources sources = Sources.of(workload);
     var _ = sources.settingsFilesIn(workload.path());
     warn(ClockWarnings.of(sources, rules));
     boolean predicts = sample || deploymentFile != null;
     if (plan || predicts || !names.isEmpty()) {
-      System.out.print(
-          PlanText.of(
-              chosen(
-                  monitors.core == Core.OLD
-                      ? OldOutlines.of(rules, HUBS)
-                      : Outlines.of(rules, HUBS))));
+      System.out.print(PlanText.of(chosen(Outlines.of(rules, HUBS))));
       if (predicts) {
         System.out.print(PredictionText.of(predict(workload), names));
       }
       return 0;
     }
-    if (monitors.core == Core.OLD) {
-      new PlanCache(0).prepare(Rulebook.of(rules).version(1)); // As every process will.
-    }
+
     System.out.printf(
         "ok: %s, %s and %s, on %s%n",
         counted(rules.rules().size(), "rule"),
@@ -118,13 +105,13 @@ public final class CheckCommand implements Subcommand {
   private TrafficPrediction predict(WorkloadFolder workload) throws IOException {
     Sources.requireNone(workload, "check --sample");
     Floorplan floorplan;
-    Settings settings = Settings.DEFAULT.withCore(monitors.core);
+    Settings settings = Settings.DEFAULT;
     if (deploymentFile != null) {
       Deployment deployment = DeploymentFile.read(deploymentFile);
       deployment.requireNodesOf(workload);
       floorplan = Floorplan.of(deployment);
       settings = deployment.settings();
-      settings.core().requireFitFor(workload.ruleSet());
+
     } else {
       floorplan = Floorplan.of(workload);
     }

@@ -67,7 +67,7 @@ final class PlanText {
               + (sharers.equals("1") ? "" : ", in an obligation that " + sharers + " rules share"));
       line("travels", first.asks().get(i).travels());
     }
-    first.wholeParts().forEach(part -> line("or whole", part));
+
     first.disk().forEach(need -> line("disk", need));
     for (Warning warning : first.warnings()) {
       line(warning.costly() ? "COSTLY" : "note", warning.reason());

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import obligo.backtest.Backtest;
 import obligo.cli.Subcommand;
+import obligo.cli.UsersFolder;
 import obligo.formats.VerdictJson;
 import obligo.language.RuleSet;
 import obligo.language.Scenario;
@@ -19,7 +20,6 @@ import obligo.model.EpochOffset;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code ./obligo test}. */
@@ -35,14 +35,12 @@ public final class TestCommand implements Subcommand {
   @Parameters(arity = "1..*", paramLabel = "FOLDER", description = "Holds rules and rules.test.")
   List<Path> folders = new ArrayList<>();
 
-  @Mixin CoreOption monitors = new CoreOption();
-
   @Override
   public Integer call() {
     int run = 0;
     int failed = 0;
     for (Path folder : folders) {
-      RuleSet rules = monitors.load(folder).ruleSet();
+      RuleSet rules = UsersFolder.load(folder).ruleSet();
       for (Scenario scenario : scenarios(folder, rules)) {
         List<String> failures = failures(scenario, rules);
         System.out.println((failures.isEmpty() ? "ok    " : "FAIL  ") + scenario.title());
@@ -92,7 +90,6 @@ public final class TestCommand implements Subcommand {
   private List<Instance> judge(Scenario scenario, RuleSet rules) {
     List<Instance> instances = new ArrayList<>();
     Backtest.run(
-        monitors.core,
         rules,
         EpochOffset.NONE,
         scenario.batches().stream().map(List::iterator).toList(),

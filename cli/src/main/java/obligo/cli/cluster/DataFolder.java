@@ -12,7 +12,6 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import obligo.engine.Core;
 import obligo.formats.DurableFiles;
 import obligo.formats.Folders;
 import obligo.formats.PrivateFiles;
@@ -118,7 +117,7 @@ public record DataFolder(Path path) {
     requireSameCluster(workload.ruleSet(), settings);
     updateSources(workload);
     Deployment written = DeploymentFile.readAsWritten(deploymentFile());
-    Settings wanted = written.settings().withLimits(settings.limits()).withCore(settings.core());
+    Settings wanted = written.settings().withLimits(settings.limits());
     if (!written.settings().equals(wanted)) {
       DeploymentFile.write(written.withSettings(wanted), deploymentFile());
     }
@@ -295,11 +294,7 @@ public record DataFolder(Path path) {
       String mode = deployment.settings().journal().name().toLowerCase(Locale.ROOT);
       throw new BadInput(path + " holds " + mode + " journals; keep that, or use another --data");
     }
-    if (deployment.settings().core() == Core.NEW && settings.core() == Core.OLD) {
-      throw new BadInput(
-          path
-              + " holds a cluster of the new core, which the old one cannot take over; keep that, or use another --data");
-    }
+
     long firstEpoch = deployment.settings().timetable().firstEpoch();
     if (firstEpoch != settings.timetable().firstEpoch()) {
       throw new BadInput(

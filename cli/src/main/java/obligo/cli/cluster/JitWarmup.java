@@ -26,7 +26,6 @@ import obligo.client.Operator;
 import obligo.client.Subscriber;
 import obligo.client.Unavailable;
 import obligo.engine.Tuning;
-import obligo.engine.Tuning.Choice;
 import obligo.formats.VerdictQuery;
 import obligo.language.RuleSet;
 import obligo.language.WorkloadFolder;
@@ -203,28 +202,9 @@ final class JitWarmup {
         usual.partitions().subList(0, size.partitions));
   }
 
-  /**
-   * Whether a rendezvous or a travelling subformula pays depends on the real load, so only some
-   * processes use each.
-   */
   private Path fileFor(ProcessSpec process, Deployment deployment, DataFolder folder)
       throws IOException {
-    Tuning real = settings.tuning();
-    int turn = deployment.processes().indexOf(process) % 3;
-    boolean meets = real.rendezvous() != Choice.NEVER && turn != 2;
-    boolean sendsFormulas = real.subformulas() != Choice.NEVER && turn == 1;
-    Tuning tuning =
-        new Tuning(
-            EPOCH_MS,
-            real.patiencePercent(),
-            real.relay(),
-            real.fingerprintBits(),
-            meets ? Choice.ALWAYS : Choice.NEVER,
-            sendsFormulas ? Choice.ALWAYS : real.subformulas(),
-            real.historyEvents(),
-            real.lagEpochs(),
-            CHECKPOINT_EPOCHS,
-            real.routerThreads());
+    var tuning = new Tuning(EPOCH_MS, settings.tuning().fingerprintBits(), CHECKPOINT_EPOCHS);
     Path file = folder.path().resolve(process.name() + ".json");
     DeploymentFile.write(deployment.withSettings(settings.withTuning(tuning)), file);
     return file;

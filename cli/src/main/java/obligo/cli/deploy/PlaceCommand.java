@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import obligo.cli.ClusterOptions;
 import obligo.cli.Subcommand;
+import obligo.cli.UsersFolder;
 import obligo.cli.cluster.DataFolder;
 import obligo.cli.traffic.SampleRates;
 import obligo.formats.PrivateFiles;
@@ -88,7 +89,7 @@ public final class PlaceCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    WorkloadFolder workload = options.load(folder, Settings.DEFAULT);
+    WorkloadFolder workload = UsersFolder.load(folder);
     List<Machine> parsed = machines.stream().map(Machine::parse).toList();
     List<Machine> all = withWitnesses(parsed);
     var target = new DataFolder(PrivateFiles.createFolders(data));
@@ -104,22 +105,17 @@ public final class PlaceCommand implements Subcommand {
     Deployment deployment =
         target.create(
             workload,
-            Placement.withRoutersFor(
-                sample.routedPerSecond(),
-                Placement.plan(
-                    DataFolder.WORKLOAD,
-                    Placement.spread(
-                        topology.nodes(),
-                        node -> rates.getOrDefault(node, 0.0),
-                        parsed,
-                        partitions),
-                    all,
-                    partitions,
-                    options
-                        .settings(defaultsFor(all), workload)
-                        .withClientTls(!insecure)
-                        .withInsecure(insecure),
-                    PortPlan.counting())));
+            Placement.plan(
+                DataFolder.WORKLOAD,
+                Placement.spread(
+                    topology.nodes(), node -> rates.getOrDefault(node, 0.0), parsed, partitions),
+                all,
+                partitions,
+                options
+                    .settings(defaultsFor(all), workload)
+                    .withClientTls(!insecure)
+                    .withInsecure(insecure),
+                PortPlan.counting()));
     target.writeToken(target.operatorToken(deployment));
     System.out.println(target.deploymentFile());
     return 0;

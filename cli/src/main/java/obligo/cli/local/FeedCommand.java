@@ -44,7 +44,7 @@ public final class FeedCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
-    WorkloadFolder workload = WorkloadFolder.loadAnyForms(folder);
+    WorkloadFolder workload = WorkloadFolder.load(folder);
     if (named.isEmpty()) {
       Sources.requireNone(workload, "feed without --node");
     }

@@ -11,6 +11,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
 import obligo.cli.ClusterOptions;
 import obligo.cli.Subcommand;
+import obligo.cli.UsersFolder;
 import obligo.cli.cluster.Connection;
 import obligo.cli.cluster.Feed;
 import obligo.cli.cluster.LocalCluster;
@@ -54,7 +55,7 @@ public final class ReplayCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
-    WorkloadFolder workload = options.load(folder, Settings.DEFAULT);
+    WorkloadFolder workload = UsersFolder.load(folder);
     Sources.requireNone(workload, "replay");
     if (reportFile != null) {
       Report.requireWritable(reportFile);

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import obligo.cli.ClusterOptions;
 import obligo.cli.Subcommand;
+import obligo.cli.UsersFolder;
 import obligo.cli.cluster.DataFolder;
 import obligo.cli.cluster.LocalCluster;
 import obligo.language.WorkloadFolder;
@@ -65,7 +66,7 @@ public final class UpCommand implements Subcommand {
   private WorkloadFolder workload() {
     var existing = new DataFolder(data);
     try {
-      return options.load(folder, existing.settingsOrDefault());
+      return UsersFolder.load(folder);
     } catch (BadInput mistake) {
       if (!existing.holdsCluster()) {
         throw mistake;

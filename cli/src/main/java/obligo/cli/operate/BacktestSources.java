@@ -9,11 +9,9 @@ import java.util.Optional;
 import java.util.function.IntFunction;
 import obligo.backtest.Backtest;
 import obligo.cli.trace.Trace;
-import obligo.engine.Core;
 import obligo.engine.explain.JournalAnswer;
 import obligo.engine.explain.JournalQuery;
 import obligo.engine.explain.Search;
-import obligo.engine.explain.Travel;
 import obligo.engine.settler.InquiredStates;
 import obligo.formats.Vocabulary;
 import obligo.language.RuleSet;
@@ -22,8 +20,6 @@ import obligo.language.WorkloadFolder;
 import obligo.model.EpochOffset;
 import obligo.model.Layout;
 import obligo.model.VerdictSink;
-import obligo.monitor.explain.OldStateReader;
-import obligo.monitor.explain.SentParts;
 import obligo.node.inquiry.Explanation;
 import obligo.node.inquiry.Inquiry;
 import obligo.node.inquiry.Investigation;
@@ -33,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Explains an instance of a folder's trace, from a backtest that stops at its verdict. */
 final class BacktestSources implements Sources {
-  private final Core core;
+
   private final RuleSet rules;
   private final Vocabulary vocabulary;
   private final EpochOffset offset;
@@ -42,14 +38,13 @@ final class BacktestSources implements Sources {
   private LogSearch.@Nullable Entry verdict;
 
   private BacktestSources(
-      Core core,
       RuleSet rules,
       Vocabulary vocabulary,
       EpochOffset offset,
       Trace trace,
       Investigation.Wanted wanted)
       throws IOException {
-    this.core = core;
+
     this.rules = rules;
     this.vocabulary = vocabulary;
     this.offset = offset;
@@ -61,18 +56,16 @@ final class BacktestSources implements Sources {
           }
         };
     backtest = new Backtest(rules, offset, trace.ledgers(), keepWanted);
-    backtest.use(core);
   }
 
   /** Events of undeclared types are let through, and count towards the indexes of others. */
-  static Explanation explain(
-      Core core, WorkloadFolder folder, EpochOffset offset, Investigation.Wanted wanted)
+  static Explanation explain(WorkloadFolder folder, EpochOffset offset, Investigation.Wanted wanted)
       throws IOException {
     RuleSet rules = folder.ruleSet();
     var vocabulary = new Vocabulary(rules.schema(), rules.topology(), /* allowUndeclared= */ true);
     try (var trace = new Trace(folder, vocabulary, offset)) {
       Vocabulary timed = vocabulary.withTimetable(obligo.sources.Sources.of(folder).timetable());
-      var sources = new BacktestSources(core, rules, timed, trace.offset(), trace, wanted);
+      var sources = new BacktestSources(rules, timed, trace.offset(), trace, wanted);
       var investigation = new Investigation(sources, wanted);
       sources.backtest.keepWholeJournals();
       sources.backtest.runUntil(() -> sources.verdict != null);
@@ -96,11 +89,6 @@ final class BacktestSources implements Sources {
   }
 
   @Override
-  public Core core() {
-    return core;
-  }
-
-  @Override
   public Layout layout() {
     return backtest.layout();
   }
@@ -118,16 +106,6 @@ final class BacktestSources implements Sources {
   }
 
   @Override
-  public Travel travel(int node, Inquiry.Subformulas inquiry) {
-    return SentParts.of(
-        backtest.monitor(node),
-        inquiry.rule(),
-        offset.internal(inquiry.epoch()),
-        inquiry.index(),
-        this::nameOf);
-  }
-
-  @Override
   public Optional<LogSearch.Entry> logged(int rule, int node, long epoch, int index) {
     return Optional.ofNullable(verdict);
   }
@@ -139,7 +117,7 @@ final class BacktestSources implements Sources {
             asked.lookups(),
             backtest.wholeJournal(node),
             offset,
-            core == Core.NEW ? InquiredStates.opener(0) : OldStateReader::new,
+            InquiredStates.opener(0),
             () -> true)
         .ask(new JournalAnswer.Span(asked.from(), asked.to()));
   }

@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import obligo.cli.FirstEpochOption;
 import obligo.cli.Subcommand;
-import obligo.cli.author.CoreOption;
+import obligo.cli.UsersFolder;
 import obligo.formats.Json;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
@@ -51,7 +51,6 @@ public final class ExplainCommand implements Subcommand {
       description = "Rules and a trace to backtest, in place of a cluster.")
   @Nullable Path folder;
 
-  @Mixin CoreOption monitors = new CoreOption();
   @Mixin FirstEpochOption firstEpoch = new FirstEpochOption();
 
   @Mixin InquiryOptions inquiry = new InquiryOptions();
@@ -59,11 +58,10 @@ public final class ExplainCommand implements Subcommand {
   @Override
   public Integer call() throws IOException {
     if (folder != null) {
-      WorkloadFolder loaded = monitors.load(folder);
+      WorkloadFolder loaded = UsersFolder.load(folder);
       EpochOffset offset = firstEpoch.offset(loaded.ruleSet());
       inquiry.print(
-          BacktestSources.explain(monitors.core, loaded, offset, wanted(loaded, offset)),
-          InquiryText::of);
+          BacktestSources.explain(loaded, offset, wanted(loaded, offset)), InquiryText::of);
       return 0;
     }
     inquiry

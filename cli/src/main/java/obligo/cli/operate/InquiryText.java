@@ -1,6 +1,5 @@
 package obligo.cli.operate;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
@@ -15,7 +14,6 @@ import java.util.function.LongFunction;
 import obligo.engine.explain.InstanceExplainer;
 import obligo.engine.explain.InstanceHistory;
 import obligo.engine.explain.JournalAnswer;
-import obligo.engine.explain.Travel;
 import obligo.formats.Json;
 import obligo.model.EpochTimes;
 import obligo.node.inquiry.Explanation;
@@ -38,7 +36,7 @@ final class InquiryText {
   static String of(Explanation told) {
     InquiryText text = new InquiryText(epoch -> nameOf(epoch, told));
     text.heading(told);
-    text.subformulas(told);
+
     text.obligations(told.obligations());
     text.steps(told);
     return text.withNotes(told.notes());
@@ -102,32 +100,12 @@ final class InquiryText {
     if (told.trigger() != null) {
       line("  trigger  %s", event(told.trigger()));
     }
-    List<Travel.Part> parts = told.subformulas();
-    if (parts == null) {
-      line("  sent     atoms or subformulas: its owner cannot say which");
-    } else if (parts.isEmpty()) {
-      line("  sent     no subformula; its owner asked for atoms");
-    }
+
     Explanation.Logged logged = told.logged();
     if (logged != null) {
       line(
           "  logged   %s%s",
           logged.verdict(), logged.reason() == null ? "" : ": " + logged.reason());
-    }
-  }
-
-  private void subformulas(Explanation told) {
-    Map<String, Object> trigger = requireNonNullElse(told.trigger(), Map.of());
-    for (Travel.Part part : requireNonNullElse(told.subformulas(), List.<Travel.Part>of())) {
-      line(
-          "\nSent to %s%s, to be progressed there:",
-          part.to(), part.through() == null ? "" : " through " + part.through());
-      line("  %s", part.formula());
-      for (String field : part.fields()) {
-        line(
-            "  with %s%s",
-            field, trigger.containsKey(field) ? " = " + value(trigger.get(field)) : "");
-      }
     }
   }
 

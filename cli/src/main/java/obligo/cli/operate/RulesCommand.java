@@ -110,7 +110,7 @@ public final class RulesCommand implements Subcommand {
 
     @Override
     public Integer call() throws IOException {
-      WorkloadFolder workload = WorkloadFolder.loadAnyForms(folder);
+      WorkloadFolder workload = WorkloadFolder.load(folder);
       RuleSet rules = workload.ruleSet();
       var operator = new Operator(cluster.endpoints());
       int from = base != null ? base : versions(operator).version();

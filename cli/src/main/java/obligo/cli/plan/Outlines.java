@@ -75,7 +75,6 @@ public final class Outlines {
                         travels(join, phrases),
                         sharers.getOrDefault(join.target(), 1)))
             .toList(),
-        List.of(),
         DiskNeeds.describe(rule, rules.epochMillis()),
         Warnings.about(rule));
   }

@@ -10,7 +10,6 @@ import obligo.language.Window;
  * @param text the rule as it is monitored. It is made on demand, since few are shown
  * @param judged where its instances are judged
  * @param reach the epochs that an instance reads, counted from its own
- * @param wholeParts subformulas that may travel in place of their atoms
  * @param disk what it keeps on disk
  */
 public record RuleOutline(
@@ -19,7 +18,6 @@ public record RuleOutline(
     String judged,
     Window reach,
     List<Ask> asks,
-    List<String> wholeParts,
     List<String> disk,
     List<Warning> warnings) {
   /**

@@ -13,8 +13,8 @@ import obligo.node.deployment.PortPlan;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.deployment.Settings;
 
-/** The partitions, sites and routers that a real deployment of a workload would get. */
-public record Floorplan(Layout layout, Sites sites, int routerThreads) {
+/** The partitions and sites that a real deployment of a workload would get. */
+public record Floorplan(Layout layout, Sites sites) {
   private static final int SITES = 4;
   private static final int NODES_PER_MACHINE = 4;
 
@@ -28,10 +28,7 @@ public record Floorplan(Layout layout, Sites sites, int routerThreads) {
             node -> sample.eventsPerSecond().getOrDefault(node, 0.0),
             machines,
             Placement.USUAL_PARTITIONS);
-    return of(
-        Placement.withRoutersFor(
-            sample.routedPerSecond(),
-            Placement.plan("rules", homes, machines, Settings.DEFAULT, PortPlan.counting())));
+    return of(homes, machines);
   }
 
   public static List<Machine> machinesFor(Topology topology) {
@@ -53,6 +50,6 @@ public record Floorplan(Layout layout, Sites sites, int routerThreads) {
             .mapToObj(participant -> deployment.process(deployment.seats(participant).getFirst()))
             .map(process -> siteNames.indexOf(process.site()))
             .toList();
-    return new Floorplan(layout, new Sites(sites), deployment.settings().tuning().routerThreads());
+    return new Floorplan(layout, new Sites(sites));
   }
 }

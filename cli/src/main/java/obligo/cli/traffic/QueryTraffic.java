@@ -30,7 +30,7 @@ import obligo.protocol.Question;
  * Counts what monitors send, by query. A frame's bytes are divided evenly among its rows. It is for
  * one thread at a time.
  */
-class QueryTraffic implements SessionMeter {
+final class QueryTraffic implements SessionMeter {
   /** What a message that spells no key can have beyond its frames. */
   private static final int MOST_ENVELOPE_BYTES = 8;
 

@@ -11,13 +11,13 @@ import obligo.backtest.MemoryJournal;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.cli.traffic.MeteredNetwork.Flow;
+import obligo.engine.session.SessionMeter;
 import obligo.formats.BatchBytes;
 import obligo.language.EpochReader;
 import obligo.language.RuleSet;
 import obligo.model.Batch;
 import obligo.model.EpochOffset;
 import obligo.model.Layout;
-import obligo.monitor.metrics.TrafficListener;
 import obligo.node.deployment.Settings;
 import obligo.transport.Address;
 
@@ -43,7 +43,7 @@ final class SampleRun {
       long bytes,
       long payloadBytes,
       long messages,
-      TrafficCounts counts) {}
+      QueryTraffic counts) {}
 
   private final Layout layout;
   private final int epochMs;
@@ -53,7 +53,7 @@ final class SampleRun {
   private final BatchBytes codec;
   private final MeteredNetwork network;
   private final VirtualCluster cluster;
-  private final List<TrafficCounts> counts;
+  private final List<QueryTraffic> counts;
   private long epoch;
 
   private SampleRun(RuleSet rules, Floorplan floorplan, Settings settings, EpochReader reader) {
@@ -62,27 +62,19 @@ final class SampleRun {
     epochMs = settings.tuning().epochMs();
     epoch = reader.firstEpoch();
     codec = new BatchBytes(rules.schema(), layout.nodes());
-    counts =
-        IntStream.range(0, layout.participants())
-            .mapToObj(it -> new TrafficCounts(layout.isHub(it)))
-            .toList();
+    counts = IntStream.range(0, layout.participants()).mapToObj(_ -> new QueryTraffic()).toList();
     network =
         new MeteredNetwork(
             layout, floorplan.sites(), time, settings.datagrams(), Capacity.UNLIMITED) {
           @Override
-          public TrafficListener listenerOf(Address seat) {
+          public SessionMeter listenerOf(Address seat) {
             return counts.get(seat.participant());
           }
         };
     network.count(true);
     cluster =
         new VirtualCluster(
-            new VirtualCluster.Plan(
-                rules,
-                layout,
-                settings.tuning().withRouterThreads(floorplan.routerThreads()),
-                0,
-                /* parallel= */ true),
+            new VirtualCluster.Plan(rules, layout, settings.tuning(), 0, /* parallel= */ true),
             new EpochOffset(epoch, /* hasPast= */ false),
             time,
             network,
@@ -98,8 +90,7 @@ final class SampleRun {
       IntConsumer progress) {
     try (var reader = EpochReader.fromTheFirstBatch(ledgers)) {
       var run = new SampleRun(rules, floorplan, settings, reader);
-      run.cluster.use(settings.core());
-      run.cluster.sharePlans();
+
       run.cluster.start();
       run.cluster.runFor(START_MS);
       List<Step> steps = new ArrayList<>();
@@ -125,7 +116,7 @@ final class SampleRun {
       cluster.runFor(epochMs);
       nodes().parallel().forEach(node -> cluster.journal(node).pack(codec));
     }
-    var sum = new TrafficCounts(false);
+    var sum = new QueryTraffic();
     counts.forEach(each -> each.moveTo(sum));
     return new Step(
         first,

@@ -3,19 +3,16 @@ package obligo.cli.traffic;
 import static java.util.Comparator.comparingDouble;
 
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import obligo.cli.traffic.SampleRun.Step;
-import obligo.engine.Core;
 import obligo.engine.rules.PlanCache;
 import obligo.formats.Vocabulary;
 import obligo.language.RuleSet;
 import obligo.language.TraceFiles;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
-import obligo.monitor.explain.JoinSummary;
 import obligo.node.baseline.Baseline;
 import obligo.node.baseline.TraceBaseline;
 import obligo.node.deployment.Settings;
@@ -70,19 +67,12 @@ public record TrafficPrediction(
     }
     int warmup = Math.min(WARMUP_STEPS, all.size() / 2);
     List<Step> steps = all.subList(warmup, all.size());
-    // An answer may be to an obligation of the warm-up.
-    var attribution =
-        new Attribution(settings.core() == Core.OLD ? JoinSummary.of(rules) : Map.of());
-    all.forEach(step -> attribution.weigh(step.counts()));
-    var counts = new TrafficCounts(false);
+    var counts = new QueryTraffic();
     steps.forEach(step -> step.counts().moveTo(counts));
     List<JoinCost> joins =
-        (settings.core() == Core.OLD
-                ? costs(attribution, counts)
-                : counts.costs(PlanCache.compile(rules)))
-            .stream()
-                .sorted(comparingDouble(JoinCost::bytes).thenComparing(JoinCost::description))
-                .toList();
+        counts.costs(PlanCache.compile(rules)).stream()
+            .sorted(comparingDouble(JoinCost::bytes).thenComparing(JoinCost::description))
+            .toList();
     long payloadBytes = steps.stream().mapToLong(Step::payloadBytes).sum();
     return new TrafficPrediction(
         epochsOf(all) - epochsOf(steps),
@@ -94,7 +84,7 @@ public record TrafficPrediction(
         (double) counts.recordBytes,
         payloadBytes - counts.recordBytes - joins.stream().mapToDouble(JoinCost::bytes).sum(),
         (double) (steps.stream().mapToLong(Step::bytes).sum() - payloadBytes),
-        settings.core() == Core.OLD ? DiskPrediction.NONE : DiskPrediction.of(folder));
+        DiskPrediction.of(folder));
   }
 
   public double totalBytes() {
@@ -106,21 +96,6 @@ public record TrafficPrediction(
 
   private static int epochsOf(List<Step> steps) {
     return steps.stream().mapToInt(Step::epochs).sum();
-  }
-
-  private static List<JoinCost> costs(Attribution attribution, TrafficCounts counts) {
-    Map<JoinSummary, Long> obligations = new HashMap<>();
-    counts.obligations.forEach(
-        (request, count) -> obligations.merge(attribution.joinOf(request), count, Long::sum));
-    return attribution.bytesOf(counts).entrySet().stream()
-        .map(
-            it ->
-                new JoinCost(
-                    it.getKey().description(),
-                    it.getKey().rules(),
-                    obligations.getOrDefault(it.getKey(), 0L),
-                    it.getValue()))
-        .toList();
   }
 
   private static Baseline baselineOf(WorkloadFolder folder, long firstEpoch, int epochs) {

@@ -9,7 +9,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import obligo.engine.Core;
 import obligo.formats.Json;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
@@ -112,7 +111,7 @@ class BacktestTest {
   private List<String> verdicts() throws IOException {
     var out = new ByteArrayOutputStream();
     BacktestCommand.print(
-        Core.OLD, WorkloadFolder.load(folder), EpochOffset.NONE, /* allowUndeclared= */ false, out);
+        WorkloadFolder.load(folder), EpochOffset.NONE, /* allowUndeclared= */ false, out);
     return out.toString(StandardCharsets.UTF_8)
         .lines()
         .map(line -> Json.parse(line).get("verdict").text())

@@ -1,29 +1,18 @@
 package obligo.cli.author;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.List;
 import java.util.Map;
-import obligo.cli.plan.OldOutlines;
 import obligo.cli.plan.Outlines;
-import obligo.cli.plan.RuleOutline;
-import obligo.engine.Core;
-import obligo.language.RuleSet;
 import obligo.language.Rules;
 import obligo.model.Layout;
 import obligo.model.Topology;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 
-@ParameterizedClass
-@EnumSource(Core.class)
 class PlanTextTest {
-  @Parameter Core core = Core.DEFAULT;
 
   private static final String DECLARATIONS =
       """
@@ -47,11 +36,9 @@ class PlanTextTest {
               reads    20 to 24 epochs ahead
               asks     q.peer about reply, in an obligation that 5 rules share
               travels  a digest of the key q.id; back come matches
-              or whole eventually[0,20] reply(id == q.id) at q.peer
 
             5 rules of 1 kind; all can stay cheap
-            """
-                .replaceAll(core == Core.OLD ? "^$" : "  or whole .*\n", ""));
+            """);
   }
 
   @ParameterizedTest
@@ -79,9 +66,7 @@ class PlanTextTest {
             "count[0,36000](reply(id == q.id) at b) <= 1")) {
       assertThat(plan("rule r on q: ask at a expect " + expect))
           .containsPattern(
-              core == Core.OLD
-                  ? "COSTLY .*cannot be met within.*\n  to mend "
-                  : "disk +about 85 bytes for each open instance.* 306.0 MB by their deadline");
+              "disk +about 85 bytes for each open instance.* 306.0 MB by their deadline");
     }
   }
 
@@ -99,7 +84,6 @@ class PlanTextTest {
     always not reply(id == q.id) at b                           | disk .* 7.3 GB a day
     """)
   void everyFormOfTheLanguageIsPriced(String expect, String price) {
-    assumeTrue(core == Core.NEW);
     assertThat(plan("rule r on q: ask at a expect " + expect)).containsPattern(price);
   }
 
@@ -125,13 +109,10 @@ class PlanTextTest {
         .containsPattern("note .*square of its rate");
   }
 
-  private List<RuleOutline> outlines(RuleSet rules, Layout layout) {
-    return core == Core.OLD ? OldOutlines.of(rules, layout) : Outlines.of(rules, layout);
-  }
-
   private String plan(String rules) {
     Topology topology = new Topology(List.of("a", "b", "c"), Map.of());
     return PlanText.of(
-        outlines(Rules.compile(DECLARATIONS + rules, topology), new Layout(List.of(0, 1, 2), 3)));
+        Outlines.of(
+            Rules.compile(DECLARATIONS + rules, topology), new Layout(List.of(0, 1, 2), 3)));
   }
 }

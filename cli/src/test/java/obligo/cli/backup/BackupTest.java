@@ -29,7 +29,6 @@ import obligo.client.Operator;
 import obligo.client.Refused;
 import obligo.client.Subscriber;
 import obligo.client.Unavailable;
-import obligo.engine.Core;
 import obligo.formats.Folders;
 import obligo.formats.Json;
 import obligo.formats.Revocations;
@@ -65,19 +64,18 @@ class BackupTest {
    * instances are decided and leave the checkpoints.
    */
   @ParameterizedTest
-  @CsvSource({"OLD, REPLICATED", "NEW, REPLICATED", "OLD, LOCAL"})
-  void aBackupUnderLoadGivesEveryVerdictOnceAMonthLater(Core core, JournalMode journal)
-      throws Exception {
+  @CsvSource({"REPLICATED", "LOCAL"})
+  void aBackupUnderLoadGivesEveryVerdictOnceAMonthLater(JournalMode journal) throws Exception {
     List<Json> before;
     List<Json> after;
-    try (var old = Shop.create(at("old"), Settings.DEFAULT.withCore(core).withJournal(journal))) {
+    try (var old = Shop.create(at("old"), Settings.DEFAULT.withJournal(journal))) {
       old.sendBefore(BEFORE_THE_BACKUP, 2, () -> true);
       before = old.awaitVerdictsBefore(BEFORE_THE_BACKUP);
       Manifest manifest =
           backUp(old, once(Step.CUT_JOURNALS, () -> sendForAMoment(old))).manifest();
       assertThat(manifest.files())
           .extracting(Manifest.Entry::name)
-          .contains(core == Core.NEW ? "journal-0/state/CURRENT" : "journal-0/snapshot");
+          .contains("journal-0/state/CURRENT");
       old.sendBefore(Shop.ORDERS, 20, () -> true);
       after = old.awaitVerdictsBefore(Shop.ORDERS);
     }
@@ -172,7 +170,7 @@ class BackupTest {
 
   @Test
   void whatAStartWouldDropIsNotCalledWhole() throws Exception {
-    try (var shop = Shop.create(at("old"), Settings.DEFAULT.withCore(Core.NEW))) {
+    try (var shop = Shop.create(at("old"), Settings.DEFAULT)) {
       shop.sendBefore(BEFORE_THE_BACKUP, 20, () -> true);
       var _ = shop.awaitVerdictsBefore(BEFORE_THE_BACKUP);
       Manifest whole;
@@ -210,7 +208,7 @@ class BackupTest {
 
   @Test
   void aStaleCopyOfTheClustersFolderIsRefused() throws Exception {
-    try (var shop = Shop.create(at("old"), Settings.DEFAULT.withCore(Core.NEW))) {
+    try (var shop = Shop.create(at("old"), Settings.DEFAULT)) {
       for (String name : List.of("secrets", "workload")) {
         Files.createDirectories(at("stale/" + name));
         for (Path file : Folders.walk(at("old/" + name))) {

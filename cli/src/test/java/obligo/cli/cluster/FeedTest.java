@@ -13,7 +13,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import obligo.client.Ledger;
 import obligo.client.Refused;
-import obligo.engine.Core;
 import obligo.engine.Tuning;
 import obligo.language.WorkloadFolder;
 import obligo.model.Batch;
@@ -32,7 +31,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(180)
 class FeedTest {
-  private static final Tuning.Choice CHEAPER = Tuning.Choice.WHEN_CHEAPER;
   private static final Settings SOON_TRIMMED =
       new Settings(
           Settings.JournalMode.LOCAL,
@@ -45,8 +43,7 @@ class FeedTest {
           true,
           Timetable.DEFAULT,
           IngestLimits.DEFAULT,
-          new Tuning(100, 100, true, Tuning.ADAPTIVE, CHEAPER, CHEAPER, 1000, 8, 5, 0),
-          Core.OLD,
+          new Tuning(100, Tuning.ADAPTIVE, 5),
           "");
 
   private final List<Server> servers = new ArrayList<>();

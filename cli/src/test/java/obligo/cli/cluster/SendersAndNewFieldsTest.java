@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Set;
 import obligo.client.Ledger;
 import obligo.client.Operator;
-import obligo.engine.Core;
 import obligo.language.WorkloadFolder;
 import obligo.model.Batch;
 import obligo.model.Position;
@@ -39,7 +38,7 @@ class SendersAndNewFieldsTest {
     Files.writeString(
         Files.createDirectory(folder.resolve("trace")).resolve("n.jsonl"),
         json("{'node':'n','epoch':0,'events':[{'type':'sale','id':1,'fee':3}]}\n"));
-    Settings settings = Settings.DEFAULT.withCore(Core.NEW).withJournal(Settings.JournalMode.LOCAL);
+    Settings settings = Settings.DEFAULT.withJournal(Settings.JournalMode.LOCAL);
     var files = new DataFolder(data);
     Deployment deployment =
         files.create(

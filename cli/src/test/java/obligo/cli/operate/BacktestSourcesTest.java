@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import obligo.engine.Core;
 import obligo.language.WorkloadFolder;
 import obligo.model.EpochOffset;
 import obligo.model.VerdictSink;
@@ -52,26 +51,15 @@ class BacktestSourcesTest {
             """
               logged   met
 
-            Sent to b through partition 0, to be progressed there:
-              count[0,5](reply(id == q.id) at b) <= 50
-              with id = 2
-
             Asked b about reply(id == 2) in 1000..1005
             """);
   }
 
   @Test
-  void aHighCountAtAGroupDoesNotTravelOnAGuess() throws IOException {
-    assertThat(explain("few_anywhere", 0, 1)).contains("no subformula");
-  }
-
-  @Test
-  void anInstanceThatAskedForAtomsSaysSo() throws IOException {
-    assertThat(explain("answered", 0, 2))
-        .contains("broken at epoch 1900", "no subformula", "logged   broken")
-        .doesNotContain("Sent to");
+  void aStoryHasItsOutcomeAndWhatWasLogged() throws IOException {
+    assertThat(explain("answered", 0, 2)).contains("broken at epoch 1900", "logged   broken");
     assertThat(explain("quiet", VerdictSink.NONE, VerdictSink.NONE))
-        .contains("broken at epoch 1000", "no subformula", "logged   broken");
+        .contains("broken at epoch 1000", "logged   broken");
   }
 
   @Test
@@ -84,21 +72,9 @@ class BacktestSourcesTest {
     Files.writeString(folder.resolve(file), text.replace('\'', '"'));
   }
 
-  @Test
-  void theNewCoreTellsTheSameStory() throws IOException {
-    assertThat(explain(Core.NEW, "answered", 0, 2)).isEqualTo(explain("answered", 0, 2));
-    assertThat(explain(Core.NEW, "quiet", VerdictSink.NONE, VerdictSink.NONE))
-        .isEqualTo(explain("quiet", VerdictSink.NONE, VerdictSink.NONE));
-  }
-
   private String explain(String rule, int node, int index) throws IOException {
-    return explain(Core.OLD, rule, node, index);
-  }
-
-  private String explain(Core core, String rule, int node, int index) throws IOException {
     var wanted = new Investigation.Wanted(rule, node, Optional.of(1000L), index);
     return InquiryText.of(
-        BacktestSources.explain(
-            core, WorkloadFolder.load(folder), new EpochOffset(1000, false), wanted));
+        BacktestSources.explain(WorkloadFolder.load(folder), new EpochOffset(1000, false), wanted));
   }
 }

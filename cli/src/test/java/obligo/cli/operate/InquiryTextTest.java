@@ -42,7 +42,7 @@ class InquiryTextTest {
         """
         {"rule": "r", "description": "", "version": 1, "epoch": 4, "owner": "partition 0",
          "on": "epoch", "formula": "next up at all", "outcome": "met", "decided_at": 5,
-         "logged": {"rule": "r", "verdict": "met"}, "subformulas": [],
+         "logged": {"rule": "r", "verdict": "met"},
          "obligations": [
            {"node": "a", "atom": "up", "from": 4, "to": 5, "answered_through": 5, "gaps": [], "matches": []},
            {"node": "b", "atom": "up", "from": 4, "to": 5, "answered_through": 5, "gaps": [], "matches": []},
@@ -104,7 +104,7 @@ class InquiryTextTest {
     String json =
         """
         {"rule": "r", "description": "", "version": 1, "epoch": 4, "owner": "partition 0",
-         "on": "epoch", "formula": "f", "outcome": "unknown", "subformulas": [],
+         "on": "epoch", "formula": "f", "outcome": "unknown",
          "obligations": [
            {"node": "a", "atom": "up", "from": 4, "to": 9, "answered_through": 9, "unread": {"from": 4, "to": 9}, "gaps": [], "matches": []},
            {"node": "b", "atom": "up", "from": 4, "to": 9, "answered_through": 9, "unread": {"from": 4, "to": 6}, "gaps": [], "matches": []}],

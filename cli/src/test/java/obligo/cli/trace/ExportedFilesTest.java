@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import obligo.cli.author.BacktestCommand;
-import obligo.engine.Core;
 import obligo.formats.Json;
 import obligo.language.WorkloadFolder;
 import obligo.model.EpochOffset;
@@ -163,8 +162,7 @@ class ExportedFilesTest {
         "{'sources': [{'from': 'http', 'at': 'all', 'time': '/ts', 'lateness': '2s', %s}]}"
             .formatted(settings));
     var out = new ByteArrayOutputStream();
-    BacktestCommand.print(
-        Core.OLD, WorkloadFolder.loadAnyForms(folder), new EpochOffset(0, true), false, out);
+    BacktestCommand.print(WorkloadFolder.load(folder), new EpochOffset(0, true), false, out);
     return out.toString(UTF_8)
         .lines()
         .map(Json::parse)

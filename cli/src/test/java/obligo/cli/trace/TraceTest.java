@@ -16,7 +16,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import obligo.cli.author.BacktestCommand;
-import obligo.engine.Core;
 import obligo.formats.Json;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
@@ -34,7 +33,6 @@ class TraceTest {
 
   @TempDir Path folder;
   private String report = "";
-  private Core core = Core.OLD;
   private boolean hasPast = true;
 
   @BeforeEach
@@ -204,7 +202,6 @@ class TraceTest {
         "sources.json",
         "{'sources': [{'from': 'http', 'at': 'all', 'time': '/ts', 'lateness': '2s', 'writers': 'any'}]}");
     write("trace/bank.csv", "type;ts;" + columns.replace("/", "\npaid;" + time + ";") + "\n");
-    core = Core.NEW;
   }
 
   @ParameterizedTest
@@ -349,8 +346,7 @@ class TraceTest {
   private List<String> backtest() throws IOException {
     var out = new ByteArrayOutputStream();
     report =
-        BacktestCommand.print(
-            core, WorkloadFolder.loadAnyForms(folder), new EpochOffset(0, hasPast), false, out);
+        BacktestCommand.print(WorkloadFolder.load(folder), new EpochOffset(0, hasPast), false, out);
     return out.toString(UTF_8)
         .lines()
         .map(Json::parse)

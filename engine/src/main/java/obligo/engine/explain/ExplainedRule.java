@@ -13,9 +13,6 @@ public interface ExplainedRule {
   /** The formula as it is monitored, which may be simpler than it was written. */
   String formulaText();
 
-  /** Whether a part of the formula may travel whole. */
-  boolean mayTravel();
-
   /** The epochs that an instance can read, counted from its own. */
   Window reach();
 

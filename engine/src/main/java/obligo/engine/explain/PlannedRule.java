@@ -11,7 +11,7 @@ import obligo.model.Topology;
 import obligo.planner.RulePlan;
 import obligo.planner.SlotAtoms;
 
-/** One rule of the new core. */
+/** One rule, as the planner has compiled it. */
 public final class PlannedRule implements ExplainedRule {
   final RulePlan plan;
   final SlotAtoms atoms;
@@ -54,11 +54,6 @@ public final class PlannedRule implements ExplainedRule {
   @Override
   public String formulaText() {
     return textOf(plan.formula(), 0);
-  }
-
-  @Override
-  public boolean mayTravel() {
-    return false;
   }
 
   @Override

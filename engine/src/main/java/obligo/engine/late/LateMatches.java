@@ -81,7 +81,7 @@ public final class LateMatches implements Doubts {
     gossip.hear(stored);
   }
 
-  /** Writes what follows the header of a hub's checkpoint, of either core. */
+  /** Writes what follows the header of a hub's checkpoint. */
   public void writeHubCheckpoint(ByteWriter residuals, ByteWriter out) {
     out.writeBytes(residuals.size() == 0 ? new byte[0] : toBytes());
     out.writeRaw(residuals);

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import obligo.engine.Core;
 import obligo.model.BadInput;
 import obligo.model.Layout;
 import obligo.model.Topology;
@@ -24,9 +23,7 @@ public final class AddedNodes {
    * The same while some processes are down. A new journal cannot start without all its replicas.
    */
   public static Deployment place(String name, String machine, Deployment before, Set<String> down) {
-    if (before.settings().core() != Core.NEW) {
-      throw new BadInput("the node '" + name + "' is new, and only the new core can add a node");
-    }
+
     ProcessSpec beside =
         before.processesOn(machine).stream()
             .findFirst()

@@ -46,18 +46,10 @@ final class Checks {
     var _ = settings.timetable().offset();
     var _ = settings.limits().check();
     Tuning tuning = settings.tuning();
+
     require(
-        tuning.patiencePercent() >= 0 && tuning.patiencePercent() <= 100,
-        "settings.tuning.patience_percent must be from 0 to 100");
-    require(
-        tuning.routerThreads() >= 0 && tuning.routerThreads() <= Tuning.MOST_ROUTER_THREADS,
-        "settings.tuning.router_threads must be from 0 to " + Tuning.MOST_ROUTER_THREADS);
-    require(
-        tuning.epochMs() > 0
-            && tuning.historyEvents() > 0
-            && tuning.lagEpochs() > 1
-            && tuning.checkpointEpochs() > 0,
-        "in settings.tuning, every length and count must be positive, and lag_epochs above 1");
+        tuning.epochMs() > 0 && tuning.checkpointEpochs() > 0,
+        "in settings.tuning, every length and count must be positive");
   }
 
   private void processes() {

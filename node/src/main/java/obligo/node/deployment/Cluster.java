@@ -7,8 +7,8 @@ import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.HexFormat;
 import obligo.control.Proposal;
-import obligo.engine.Core;
 import obligo.engine.explain.StateReader;
+import obligo.engine.rules.PlanCache;
 import obligo.engine.rules.Plans;
 import obligo.engine.settler.InquiredStates;
 import obligo.formats.Sha256;
@@ -18,12 +18,9 @@ import obligo.language.Amendment;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.language.WorkloadFolder;
-import obligo.model.BadInput;
 import obligo.model.EpochOffset;
 import obligo.model.EpochTimes;
 import obligo.model.Layout;
-import obligo.monitor.explain.OldStateReader;
-import obligo.monitor.plan.PlanCache;
 import obligo.sources.Sources;
 
 /**
@@ -31,7 +28,6 @@ import obligo.sources.Sources;
  *
  * @param rulebook holds the first version only; later ones are in the log
  * @param planCache so that a replica which takes the lead finds the rules compiled
- * @param enginePlans the same for the new core
  * @param digest of the rest. Nodes, seats and rules travel and are stored as numbers, so a process
  *     with another digest would misread them
  * @param formerDigest the one that it had, or would have had, on the old core
@@ -40,9 +36,7 @@ public record Cluster(
     Layout layout,
     Seats seats,
     Rulebook rulebook,
-    Core core,
     PlanCache planCache,
-    obligo.engine.rules.PlanCache enginePlans,
     Vocabulary vocabulary,
     EpochOffset offset,
     EpochTimes times,
@@ -50,11 +44,9 @@ public record Cluster(
     byte[] digest,
     byte[] formerDigest) {
 
-  /** Reads states from the checkpoints of this cluster's core. */
+  /** Reads states from the checkpoints of this cluster. */
   public StateReader.Opener stateReaders(Rulebook newest) {
-    return core == Core.NEW
-        ? InquiredStates.opener(enginePlans.digestSecret(), newest.addedStates())
-        : OldStateReader::new;
+    return InquiredStates.opener(planCache.digestSecret(), newest.addedStates());
   }
 
   /** Compiles the rules of a deployment whose paths are absolute. */
@@ -65,8 +57,7 @@ public record Cluster(
   /** With these rules, in place of those that the deployment names. */
   public static Cluster of(Deployment deployment, WorkloadFolder folder) {
     RuleSet rules = folder.ruleSet();
-    Core core = deployment.settings().core();
-    core.requireFitFor(rules);
+    var _ = PlanCache.compile(rules);
     deployment.requireNodesOf(folder);
     Sources sources = Sources.of(folder);
     deployment.settings().requireFitFor(sources);
@@ -76,16 +67,14 @@ public record Cluster(
         deployment.layout(),
         new Seats(deployment),
         Rulebook.of(rules),
-        core,
         new PlanCache(secret, pastEpochs),
-        new obligo.engine.rules.PlanCache(secret, pastEpochs),
         new Vocabulary(rules.schema(), rules.topology(), deployment.settings().undeclaredTypes())
             .withTimetable(deployment.settings().timetable().timesOfDay(rules.epochMillis())),
         deployment.settings().timetable().offset(),
         timesOf(deployment.settings(), rules, sources),
         sources,
-        digest(deployment, folder, sources, core == Core.NEW),
-        digest(deployment, folder, sources, /* isOnNewCore= */ false));
+        digest(deployment, folder, sources, /* isFormer= */ false),
+        digest(deployment, folder, sources, /* isFormer= */ true));
   }
 
   /** Where neither the rules nor a source fix the length of an epoch, the settings give it. */
@@ -96,36 +85,19 @@ public record Cluster(
         isFixed ? rules.epochMillis() : settings.tuning().epochMs());
   }
 
-  /** Compiles a version for this cluster's core, before a monitor needs it. */
+  /** Compiles a version before a monitor needs it. */
   public void prepare(Rulebook.Version version) {
-    switch (core) {
-      case OLD -> planCache.prepare(version);
-      case NEW -> enginePlans.prepare(version);
-    }
+    planCache.prepare(version);
   }
 
   /** How many epochs before their own the instances of each rule can read. */
   public long[] lookBacksOf(RuleSet rules) {
-    return switch (core) {
-      case OLD -> obligo.monitor.plan.Plans.lookBacksOf(rules);
-      case NEW -> Plans.lookBacksOf(obligo.engine.rules.PlanCache.compile(rules));
-    };
+    return Plans.lookBacksOf(PlanCache.compile(rules));
   }
 
   /** A change, with how far back this cluster's plans read on either side of it. */
   public Proposal propose(Rulebook.Version base, Amendment change) {
-    return switch (core) {
-      case OLD -> {
-        if (!change.difference().states().isEmpty()
-            || !change.difference().fields().isEmpty()
-            || !change.next().topology().namesIn("all").equals(vocabulary.topology().nodes())) {
-          throw new BadInput(
-              "only the new core can add a field or a state, or add or retire a node");
-        }
-        yield obligo.monitor.plan.Plans.propose(base, change);
-      }
-      case NEW -> Plans.propose(base, change);
-    };
+    return Plans.propose(base, change);
   }
 
   /** What processes must agree on to talk: the digest, and who holds the control log. */
@@ -150,7 +122,7 @@ public record Cluster(
   }
 
   private static byte[] digest(
-      Deployment deployment, WorkloadFolder folder, Sources sources, boolean isOnNewCore) {
+      Deployment deployment, WorkloadFolder folder, Sources sources, boolean isFormer) {
     MessageDigest sha = Sha256.begin();
     // With another secret a process would take every key for one that it has never seen.
     sha.update(deployment.digestSecret().getBytes(UTF_8));
@@ -163,7 +135,8 @@ public record Cluster(
       // Were it turned on later, a process could take an added event for payload as it starts.
       sha.update("undeclared types\n".getBytes(UTF_8));
     }
-    if (isOnNewCore) {
+    if (!isFormer) {
+      // Stored labels have these words in their digests.
       sha.update("new core\n".getBytes(UTF_8));
     }
     if (!deployment.settings().incarnation().isEmpty()) {

@@ -7,8 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
-import obligo.engine.Core;
 import obligo.formats.DurableFiles;
 import obligo.formats.Format;
 import obligo.model.BadInput;
@@ -66,9 +66,7 @@ public final class DeploymentFile {
     if (!deployment.settings().timetable().noHistory()) {
       root.withObject("/settings/timetable").remove("no_history");
     }
-    if (deployment.settings().core() == Core.OLD) {
-      root.withObject("/settings").remove("core"); // For the same reason.
-    }
+
     if (deployment.settings().incarnation().isEmpty()) {
       root.withObject("/settings").remove("incarnation");
     }
@@ -87,13 +85,32 @@ public final class DeploymentFile {
       root.putIfAbsent("added_nodes", JSON.createArrayNode());
       root.putIfAbsent("control_seats", JSON.createArrayNode());
       root.putIfAbsent("settings", JSON.createObjectNode());
-      fillIn(root.get("settings"), JSON.valueToTree(Settings.DEFAULT.withCore(Core.OLD)));
+      dropRetired(root.get("settings"));
+      fillIn(root.get("settings"), JSON.valueToTree(Settings.DEFAULT));
       for (JsonNode process : root.path("processes")) {
         fillIn(process, JSON.createObjectNode().put("busy", false).put("generation", 0));
       }
       return JSON.treeToValue(root, Deployment.class);
     } catch (JacksonException e) {
       throw new BadInput(explain(e), e);
+    }
+  }
+
+  /** Files of version 3 have these settings, which only the old core read. */
+  private static void dropRetired(JsonNode settings) {
+    if (settings instanceof ObjectNode object) {
+      object.remove("core");
+    }
+    if (settings.path("tuning") instanceof ObjectNode tuning) {
+      tuning.remove(
+          List.of(
+              "patience_percent",
+              "relay",
+              "rendezvous",
+              "subformulas",
+              "history_events",
+              "lag_epochs",
+              "router_threads"));
     }
   }
 

@@ -30,12 +30,6 @@ import obligo.transport.Address;
 public final class Placement {
   private static final int NODES_PER_PARTITION = 50;
 
-  /** A router takes about a third of a core for so many obligations a second. */
-  private static final double OBLIGATIONS_PER_ROUTER = 45_000;
-
-  /** More would want a larger machine than most are. */
-  private static final int MOST_ROUTER_THREADS = 4;
-
   /** As a number of partitions: no more than the number of nodes calls for. */
   public static final int USUAL_PARTITIONS = 0;
 
@@ -162,14 +156,6 @@ public final class Placement {
   /** What a node's process costs, as a rate of events. */
   public static double cost(double eventsPerSecond) {
     return IDLE_EVENTS_PER_SECOND + eventsPerSecond;
-  }
-
-  /** Gives the hubs enough threads to route so many obligations a second between them. */
-  public static Deployment withRoutersFor(double routedPerSecond, Deployment placed) {
-    double routers = routedPerSecond / placed.partitions().size() / OBLIGATIONS_PER_ROUTER;
-    int threads = routers <= 1 ? 0 : (int) Math.min(MOST_ROUTER_THREADS, Math.ceil(routers));
-    Settings settings = placed.settings();
-    return placed.withSettings(settings.withTuning(settings.tuning().withRouterThreads(threads)));
   }
 
   private static int partitionsFor(int nodesOfSite, int nodes, int sites, int least) {

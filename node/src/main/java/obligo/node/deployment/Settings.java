@@ -2,7 +2,6 @@ package obligo.node.deployment;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.function.Consumer;
-import obligo.engine.Core;
 import obligo.engine.Tuning;
 import obligo.model.BadInput;
 import obligo.sources.Sources;
@@ -34,9 +33,6 @@ import obligo.transport.Address;
  *     certificate. That gain was not measured, and has no journal entry. It is off because anybody
  *     on the way could read a token. Turn it on only if something else encrypts the traffic
  * @param datagrams whether monitors' packets may go by UDP, which costs fewer bytes
- * @param core {@code NEW} monitors the whole language, and takes over a cluster of the old core. It
- *     is off because it sends more bytes, and a few of its verdicts are late. Turn it on for rules
- *     that only it knows, or that stay open for days (journal/new-core-on-real-processes.md)
  * @param incarnation empty, or a random text that {@code restore} has drawn. Processes and data
  *     folders of another are refused
  */
@@ -52,7 +48,6 @@ public record Settings(
     Timetable timetable,
     IngestLimits limits,
     Tuning tuning,
-    Core core,
     String incarnation) {
 
   /** As a retention: the replicas of the log on a machine share half of its disk. */
@@ -71,7 +66,6 @@ public record Settings(
           Timetable.DEFAULT,
           IngestLimits.DEFAULT,
           Tuning.DEFAULT,
-          Core.chosenBy(System.getProperty("obligo.core", "")),
           "");
 
   /** What "saved" means. */
@@ -135,10 +129,6 @@ public record Settings(
     return changed(copy -> copy.tuning = other);
   }
 
-  public Settings withCore(Core other) {
-    return changed(copy -> copy.core = other);
-  }
-
   public Settings withIncarnation(String other) {
     return changed(copy -> copy.incarnation = other);
   }
@@ -160,7 +150,7 @@ public record Settings(
     Timetable timetable = timetable();
     IngestLimits limits = limits();
     Tuning tuning = tuning();
-    Core core = core();
+
     String incarnation = incarnation();
 
     Settings build() {
@@ -176,7 +166,6 @@ public record Settings(
           timetable,
           limits,
           tuning,
-          core,
           incarnation);
     }
   }

@@ -84,6 +84,11 @@ public final class FolderClaim {
             return;
           }
           LOG.info("Raising {} to format level {}", folder, Format.LEVEL);
+          if (!found.get().owner().equals(owner)) {
+            LOG.warn(
+                "{} was written by the old core, and is taken over for good. Only a backup from before now opens in an earlier release",
+                folder);
+          }
         } else {
           // That is no reason to stay down: peers check the digest, and each file has its version.
           LOG.warn("{} is damaged, and is written anew", file);
@@ -108,7 +113,7 @@ public final class FolderClaim {
     if (!owners.contains(found.owner())) {
       throw new BadInput(
           folder
-              + " was written by another process, on the new core, on the other side of a restore, or with other rules, nodes, seats or undeclared_types. Start"
+              + " was written by another process, on the other side of a restore, or with other rules, nodes, seats or undeclared_types. Start"
               + " with the ones that the cluster began with, or with an empty folder");
     }
   }

@@ -112,7 +112,7 @@ public final class Host implements AutoCloseable {
     this.cluster = cluster;
     this.directory = directory;
     int rules = cluster.rulebook().newest().rules().size();
-    cluster.enginePlans().compileOn(task -> Spare.compileSoon(rules, task));
+    cluster.planCache().compileOn(task -> Spare.compileSoon(rules, task));
     sinks = new SinkReports(cluster.sources().sinks());
     replacements = new Replacements(identity, directory, fatal::complete);
     lost = new LostProcesses(directory, replacements);

@@ -12,12 +12,10 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import obligo.engine.Core;
 import obligo.engine.Monitor;
 import obligo.engine.MonitorStatus;
 import obligo.engine.Standing;
 import obligo.engine.explain.Recollection;
-import obligo.engine.explain.Travel;
 import obligo.engine.heap.ProcessHeap;
 import obligo.engine.store.StateStore;
 import obligo.formats.AddedTypes;
@@ -74,7 +72,7 @@ public final class JournalReplica extends Replica {
   private final RecordedClose close;
   private final AgreedClock clock;
   private final Retirement retirement;
-  private final NodeCore core;
+  private final NodeMonitors core;
   private final LedgersClock ledgersClock = new LedgersClock();
   private final LedgerRefusals refusals = new LedgerRefusals();
   private volatile Optional<String> fullestRule = Optional.empty();
@@ -114,18 +112,15 @@ public final class JournalReplica extends Replica {
     loss = new JournalLoss(journal);
     unheardRules = new UnheardRules(settings.limits());
     retirement = new Retirement(settings, epochMs);
-    core =
-        cluster.core() == Core.NEW
-            ? new NewNodeCore(this, journal.store()::open, wire)
-            : new OldNodeCore(this, wire);
+    core = new NodeMonitors(this, journal.store()::open, wire);
     var ends = new JournalEnds(address.participant(), cluster.seats(), lost, transport);
     afterStandIn = new AfterStandIn(this, journal, lost, transport, ends);
     close = new RecordedClose(this, journal, ends);
     monitors.start(
-        (term, inbox, account) -> {
+        (term, inbox) -> {
           SavedEpochs saved = journal.epochs(inbox, inbox::wake);
           epochs = saved;
-          return core.start(term, inbox, account, cluster.offset().internal(saved));
+          return core.start(term, inbox, cluster.offset().internal(saved));
         });
     source =
         cluster
@@ -255,7 +250,7 @@ public final class JournalReplica extends Replica {
    * here. The note alone will not do if the journal may be empty or old.
    */
   public boolean knowsItsFields() {
-    return cluster.core() != Core.NEW || knowsTheRules() || (!isLocal() && journal.isChecked());
+    return knowsTheRules() || (!isLocal() && journal.isChecked());
   }
 
   private boolean hasNotedFieldsOf(Standing heard) {
@@ -369,12 +364,7 @@ public final class JournalReplica extends Replica {
     return monitors.monitor().isPresent() ? Optional.ofNullable(epochs) : Optional.empty();
   }
 
-  /** Waits for the monitor to answer on its own thread. Empty if none runs, or it is too busy. */
-  public Optional<Travel> travel(String rule, long epoch, int index) {
-    return monitors.ask(_ -> core.travel(rule, epoch, index), PATIENCE).join();
-  }
-
-  /** See {@link NodeCore#store}. */
+  /** See {@link NodeMonitors#store}. */
   public Optional<StateStore> monitorsStore() {
     return core.store();
   }

@@ -48,7 +48,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
   /** Makes a monitor, on its thread. */
   @FunctionalInterface
   interface Factory {
-    Monitor create(long term, Inbox inbox, ProcessHeap.Account heap);
+    Monitor create(long term, Inbox inbox);
   }
 
   private static final String LOG_LACKS_DISK =
@@ -305,11 +305,11 @@ final class MonitorThread implements Leadership, AutoCloseable {
   /** Returns when the lead has changed or the monitor has thrown. */
   private void runMonitor(Factory factory, long change) throws InterruptedException {
     Inbox inbox = new Inbox(Math.min(heap.partOf(HeapShare.INBOX), MOST_INBOX_BYTES));
-    try (ProcessHeap.Account account = heap.open()) {
+    try (var _ = heap.open()) {
       long ownTerm = term;
       if (ownTerm != NO_TERM) {
 
-        Monitor monitor = factory.create(ownTerm, inbox, account);
+        Monitor monitor = factory.create(ownTerm, inbox);
         running = new Running(monitor, inbox);
         hasBegun = true;
         while (changes == change) {

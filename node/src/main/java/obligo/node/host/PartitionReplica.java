@@ -9,13 +9,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import obligo.control.ControlLink;
-import obligo.engine.Hub;
+import obligo.engine.HubMonitor;
 import obligo.engine.Monitor;
 import obligo.engine.heap.HeapShare;
 import obligo.engine.heap.ProcessHeap;
 import obligo.language.Rulebook;
 import obligo.language.Trigger;
-import obligo.monitor.HubMonitor;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Settings;
 import obligo.node.report.Activity;
@@ -64,9 +63,9 @@ public final class PartitionReplica extends Replica {
             monitors);
     tally = new VerdictCounter(log, cluster.offset(), new Stopwatch(cluster.times().epochMs()));
     monitors.start(
-        (term, inbox, account) -> {
+        (term, inbox) -> {
           tally.resume();
-          return newHub(term, account, onOwnThread(term, inbox), control.linkFor(inbox), wire);
+          return newHub(term, onOwnThread(term, inbox), control.linkFor(inbox), wire);
         });
   }
 
@@ -90,15 +89,8 @@ public final class PartitionReplica extends Replica {
     };
   }
 
-  private Monitor newHub(
-      long term, ProcessHeap.Account account, Partition partition, ControlLink link, Wire wire) {
-    Hub hub =
-        switch (cluster.core()) {
-          case OLD -> new HubMonitor(context(term, log.rulebook(), account), partition, link, wire);
-          case NEW ->
-              new obligo.engine.HubMonitor(
-                  engineContext(term, log.rulebook()), partition, link, wire);
-        };
+  private Monitor newHub(long term, Partition partition, ControlLink link, Wire wire) {
+    var hub = new HubMonitor(context(term, log.rulebook()), partition, link, wire);
     if (!checked.isDone()) {
       hub.startCold(checked::finish);
     }

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import obligo.engine.JournalNeed;
+import obligo.engine.MonitorContext;
 import obligo.engine.MonitorStatus;
 import obligo.engine.Tuning;
 import obligo.engine.catchup.CatchUpLimits;
@@ -15,8 +16,6 @@ import obligo.engine.heap.ProcessHeap;
 import obligo.language.Rulebook;
 import obligo.model.Epochs;
 import obligo.model.Position;
-import obligo.monitor.Budget;
-import obligo.monitor.MonitorContext;
 import obligo.node.deployment.Cluster;
 import obligo.node.report.ObligationCounter;
 import obligo.node.report.ProcessReport;
@@ -165,32 +164,14 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica, S
     return term;
   }
 
-  MonitorContext context(long term, Rulebook rulebook, ProcessHeap.Account account) {
-    boolean alone = cluster.seats().of(address.participant()).size() == 1;
+  MonitorContext context(long term, Rulebook rulebook) {
     return new MonitorContext(
         cluster.layout(),
         address,
-        alone,
         rank(term),
         RANDOM.nextLong(),
         rulebook,
         cluster.planCache(),
-        tuning,
-        Budget.DEFAULT.drawingOn(account).timedBy(System::nanoTime),
-        task -> Spare.compileSoon(rulesCompiled(), task),
-        RouterThreads::runAll,
-        newThrottle(),
-        obligations);
-  }
-
-  obligo.engine.MonitorContext engineContext(long term, Rulebook rulebook) {
-    return new obligo.engine.MonitorContext(
-        cluster.layout(),
-        address,
-        rank(term),
-        RANDOM.nextLong(),
-        rulebook,
-        cluster.enginePlans(),
         newThrottle(),
         tuning.epochMs(),
         tuning.checkpointEpochs(),
@@ -232,15 +213,6 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica, S
             saved ->
                 new ClockThrottle.Reach(
                     cluster.offset().internal(saved.wholeEpochs()), saved.closed()));
-  }
-
-  /** How many the last version that is compiled has. The next will seldom differ by much. */
-  private int rulesCompiled() {
-    return rulebook().versions().reversed().stream()
-        .filter(version -> version.compilation().isReady())
-        .mapToInt(version -> version.ruleSet().rules().size())
-        .findFirst()
-        .orElse(0);
   }
 
   ProcessReport.Replica report(Optional<Lead> lead) {

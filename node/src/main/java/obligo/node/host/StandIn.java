@@ -5,7 +5,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import obligo.engine.Core;
 import obligo.engine.Tuning;
 import obligo.engine.heap.ProcessHeap;
 import obligo.engine.store.MemoryStateStore;
@@ -29,7 +28,7 @@ final class StandIn extends Replica {
           + " to have it take events again";
 
   private final PartitionReplica partition;
-  private final NodeCore core;
+  private final NodeMonitors core;
   private final JournalEnds ends;
   private volatile @Nullable GapJournal journal;
 
@@ -45,15 +44,12 @@ final class StandIn extends Replica {
     this.partition = partition;
     this.ends = ends;
     witness = partition.witness;
-    core =
-        cluster.core() == Core.NEW
-            ? new NewNodeCore(this, thread -> new MemoryStateStore().open(thread::execute), wire)
-            : new OldNodeCore(this, wire);
+    core = new NodeMonitors(this, thread -> new MemoryStateStore().open(thread::execute), wire);
     monitors.start(
-        (term, inbox, account) -> {
+        (term, inbox) -> {
           var gap = new GapJournal(cluster.offset().firstEpoch(), inbox);
           journal = gap;
-          return core.start(term, inbox, account, cluster.offset().internal(gap));
+          return core.start(term, inbox, cluster.offset().internal(gap));
         });
     monitors.gained(0);
   }

@@ -104,7 +104,6 @@ public final class Api {
             post(Inquiry.Late.PATH, READER, (request, _) -> records.late(request)),
             post(Inquiry.Open.PATH, READER, (request, _) -> records.open(request)),
             post(Inquiry.Stored.PATH, READER, (request, _) -> records.stored(request)),
-            post(Inquiry.Subformulas.PATH, READER, (request, _) -> records.subformulas(request)),
             post(Inquiry.Evidence.PATH, READER, (request, _) -> records.evidence(request)),
             post(Inquiry.Instances.PATH, READER, (request, _) -> records.instances(request)),
             get("/v1/role", ANY_TOKEN, (request, _) -> role(request)),

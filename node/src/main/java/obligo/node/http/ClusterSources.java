@@ -5,11 +5,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
-import obligo.engine.Core;
 import obligo.engine.explain.JournalAnswer;
 import obligo.engine.explain.Recollection;
 import obligo.engine.explain.Search;
-import obligo.engine.explain.Travel;
 import obligo.formats.Vocabulary;
 import obligo.language.Rulebook;
 import obligo.model.EpochOffset;
@@ -38,11 +36,6 @@ record ClusterSources(
   @Override
   public EpochOffset offset() {
     return cluster.offset();
-  }
-
-  @Override
-  public Core core() {
-    return cluster.core();
   }
 
   @Override
@@ -101,13 +94,6 @@ record ClusterSources(
             Recollection.class,
             request::countAnswer)
         .orElse(Recollection.NONE);
-  }
-
-  @Override
-  public Travel travel(int node, Inquiry.Subformulas inquiry) {
-    return leaders
-        .ask(node, Inquiry.Subformulas.PATH, inquiry, request.token(), Travel.class)
-        .orElse(Travel.UNKNOWN);
   }
 
   @Override

@@ -17,7 +17,6 @@ import obligo.engine.explain.JournalQuery;
 import obligo.engine.explain.Lookup;
 import obligo.engine.explain.Recollection;
 import obligo.engine.explain.Search;
-import obligo.engine.explain.Travel;
 import obligo.engine.store.StateStore;
 import obligo.engine.store.StoreClosed;
 import obligo.formats.EventJson;
@@ -178,13 +177,6 @@ final class Records {
     if (lookups.size() > JournalQuery.MOST_LOOKUPS) {
       throw Problem.tooLarge("an inquiry holds at most " + JournalQuery.MOST_LOOKUPS + " lookups");
     }
-  }
-
-  void subformulas(Request request) throws IOException {
-    Inquiry.Subformulas asked = parse(request, Inquiry.Subformulas.class);
-    long epoch = cluster.offset().internal(asked.epoch());
-    fromMonitor(
-        request, asked, Travel.UNKNOWN, it -> it.travel(asked.rule(), epoch, asked.index()));
   }
 
   void stored(Request request) throws IOException {

@@ -3,7 +3,6 @@ package obligo.node.inquiry;
 import java.util.List;
 import java.util.Map;
 import obligo.engine.explain.InstanceHistory;
-import obligo.engine.explain.Travel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param on the rule's trigger, as it is written
  * @param trigger the triggering event, if there is one and it can still be had
  * @param logged null if the log has no verdict near the epochs of its story
- * @param subformulas the parts that travelled whole, or null if the owner could not say
  */
 public record Explanation(
     String rule,
@@ -34,7 +32,6 @@ public record Explanation(
     String outcome,
     @Nullable Long decidedAt,
     @Nullable Logged logged,
-    @Nullable List<Travel.Part> subformulas,
     List<InstanceHistory.Obligation> obligations,
     List<InstanceHistory.Step> steps,
     long stepsLeftOut,

@@ -37,14 +37,6 @@ public sealed interface Inquiry {
   }
 
   /**
-   * To the node's monitor, for the parts of an instance that travelled whole. The answer is a
-   * {@link obligo.engine.explain.Travel}.
-   */
-  record Subformulas(String node, String rule, long epoch, int index) implements Inquiry {
-    public static final String PATH = "/v1/inquiries/subformulas";
-  }
-
-  /**
    * To the node's monitor, for an instance's row in its state store. The answer is a {@link
    * obligo.engine.explain.Recollection}.
    */

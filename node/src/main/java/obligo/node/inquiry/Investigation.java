@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import obligo.engine.Core;
 import obligo.engine.explain.ExplainedInstance;
 import obligo.engine.explain.ExplainedRule;
 import obligo.engine.explain.InstanceExplainer;
@@ -16,7 +15,6 @@ import obligo.engine.explain.InstanceHistory;
 import obligo.engine.explain.PlannedRule;
 import obligo.engine.explain.Recollection;
 import obligo.engine.explain.Search;
-import obligo.engine.explain.Travel;
 import obligo.engine.late.LateTriggers;
 import obligo.formats.EventJson;
 import obligo.formats.EvidenceTexts;
@@ -33,7 +31,6 @@ import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.model.Layout;
 import obligo.model.Verdict;
-import obligo.monitor.explain.SingleRulePlan;
 import obligo.verdicts.pending.Doubts;
 import org.jspecify.annotations.Nullable;
 
@@ -91,16 +88,12 @@ public final class Investigation {
     if (version.number() > 1 && epoch < begins) {
       throw new NoSuchInstance(named.name() + " starts only at epoch " + begins);
     }
-    rule =
-        sources.core() == Core.NEW
-            ? new PlannedRule(version.ruleSet(), named, sources.vocabulary().topology())
-            : new SingleRulePlan(version.ruleSet(), named);
+    rule = new PlannedRule(version.ruleSet(), named, sources.vocabulary().topology());
   }
 
   public Explanation explain() {
     Explanation told = fromTheJournals();
-    boolean mayBeStored =
-        sources.core() == Core.NEW && wanted.node != NONE && told.logged() == null;
+    boolean mayBeStored = wanted.node != NONE && told.logged() == null;
     return mayBeStored && told.outcome().equals("unknown") ? fromTheStore().orElse(told) : told;
   }
 
@@ -109,8 +102,7 @@ public final class Investigation {
     Recollection stored = sources.stored(wanted.node, inquiry);
     return stored.story() == null || stored.trigger() == null
         ? Optional.empty()
-        : Optional.of(
-            explanation(events.of(stored.trigger()), stored.story(), travel(), null, List.of()));
+        : Optional.of(explanation(events.of(stored.trigger()), stored.story(), null, List.of()));
   }
 
   private Explanation fromTheJournals() {
@@ -121,22 +113,19 @@ public final class Investigation {
     var inquiry = new Inquiry.Event(node, epoch, wanted.index);
     Optional<Search.Result> saved = sources.event(wanted.node, inquiry);
     if (saved.isEmpty()) {
-      return fromTheLog(
-          "No answer came from " + node + ", which has the triggering event.",
-          rule.mayTravel() ? Travel.UNKNOWN : Travel.AS_ATOMS);
+      return fromTheLog("No answer came from " + node + ", which has the triggering event.");
     }
     if (epoch < saved.get().firstKept()) {
       return fromTheLog(
           "The journal's retention has passed: %s keeps the epochs from %d on."
-              .formatted(node, saved.get().firstKept()),
-          travel());
+              .formatted(node, saved.get().firstKept()));
     }
     String where = "index %d of epoch %d at %s".formatted(wanted.index, epoch, node);
     Event trigger =
         saved.get().hits().stream().map(hit -> events.of(hit.event())).findFirst().orElse(null);
     if (trigger == null || !Search.triggers(trigger, wanted.node, rule.rule())) {
       if (logged() != null) {
-        return fromTheLog("The journal of " + node + " has lost the triggering event.", travel());
+        return fromTheLog("The journal of " + node + " has lost the triggering event.");
       }
       throw new NoSuchInstance(
           trigger == null
@@ -151,20 +140,19 @@ public final class Investigation {
     InstanceExplainer explainer = explainerOf(trigger);
     InstanceHistory story = explainer.tell(NEAR_EPOCHS);
     LogSearch.Entry logged = logged();
-    return explanation(trigger, story, travel(), logged, lateEvents(explainer));
+    return explanation(trigger, story, logged, lateEvents(explainer));
   }
 
   /** The evidence of a broken or undecided instance has its trigger, which others may remember. */
-  private Explanation fromTheLog(String why, Travel travel) {
+  private Explanation fromTheLog(String why) {
     LogSearch.Entry logged = logged();
     Evidence evidence = logged == null ? null : logged.evidence();
     Event trigger = evidence == null ? null : evidence.trigger();
     // Other nodes must not be asked about a text that was cut: they would know nothing of it.
     if (trigger != null && !EvidenceTexts.wereCut(trigger)) {
-      return explanation(
-          trigger, explainerOf(trigger).tell(NEAR_EPOCHS), travel, logged, List.of(why));
+      return explanation(trigger, explainerOf(trigger).tell(NEAR_EPOCHS), logged, List.of(why));
     }
-    return explanation(Event.UNDECLARED, InstanceHistory.untold(why), travel, logged, List.of());
+    return explanation(Event.UNDECLARED, InstanceHistory.untold(why), logged, List.of());
   }
 
   private List<String> lateEvents(InstanceExplainer explainer) {
@@ -204,18 +192,9 @@ public final class Investigation {
     return sources.logged(number, wanted.node, epoch, wanted.index).orElse(null);
   }
 
-  private Travel travel() {
-    return !rule.mayTravel()
-        ? Travel.AS_ATOMS
-        : sources.travel(
-            wanted.node,
-            new Inquiry.Subformulas(sources.nameOf(wanted.node), wanted.rule, epoch, wanted.index));
-  }
-
   private Explanation explanation(
       Event trigger,
       InstanceHistory story,
-      Travel travel,
       LogSearch.@Nullable Entry logged,
       List<String> caveats) {
     List<String> notes = new ArrayList<>(caveats);
@@ -250,7 +229,6 @@ public final class Investigation {
         isLate || isDoubted ? VerdictJson.word(Verdict.UNDECIDED) : story.outcome(),
         isLate ? Long.valueOf(epoch) : story.decidedAt(),
         logged == null ? null : shown(logged),
-        travel.known() ? travel.subformulas() : null,
         story.obligations(),
         story.steps(),
         story.stepsLeftOut(),

@@ -5,11 +5,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
-import obligo.engine.Core;
 import obligo.engine.explain.JournalAnswer;
 import obligo.engine.explain.Recollection;
 import obligo.engine.explain.Search;
-import obligo.engine.explain.Travel;
 import obligo.formats.Vocabulary;
 import obligo.language.Rulebook;
 import obligo.model.EpochOffset;
@@ -26,8 +24,6 @@ public interface Sources {
 
   Layout layout();
 
-  Core core();
-
   default String nameOf(int participant) {
     return Cluster.nameOf(participant, layout(), vocabulary());
   }
@@ -42,8 +38,6 @@ public interface Sources {
   default List<String> lateEvents(Set<Integer> nodes, IntFunction<Inquiry.Late> inquiries) {
     return List.of();
   }
-
-  Travel travel(int node, Inquiry.Subformulas inquiry);
 
   /** A backtest has whole journals, and needs no store. */
   default Recollection stored(int node, Inquiry.Stored inquiry) {

@@ -45,9 +45,7 @@ final class Greeting {
       throw new UnreadableData("what " + peer + " sends", e);
     }
     if (!Arrays.equals(digest, clusterDigest)) {
-      throw new BadInput(
-          peer
-              + " was started with other rules, nodes or seats than this process, or on the other core");
+      throw new BadInput(peer + " was started with other rules, nodes or seats than this process");
     }
   }
 }

@@ -2,10 +2,8 @@ package obligo.node.report;
 
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import obligo.monitor.metrics.TrafficListener;
-import obligo.monitor.plan.Join;
-import obligo.monitor.plan.NodeSet;
-import obligo.monitor.plan.Template;
+import obligo.engine.session.SessionMeter;
+import obligo.protocol.Obligations;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,16 +11,15 @@ import org.slf4j.LoggerFactory;
  * Counts the obligations that any number of monitors send, and the matches that they refuse. Any
  * thread may call it.
  */
-public final class ObligationCounter implements TrafficListener {
+public final class ObligationCounter implements SessionMeter {
   private static final Logger LOG = LoggerFactory.getLogger(ObligationCounter.class);
 
   private final AtomicLong lateMatches = new AtomicLong();
   private final LongAdder atoms = new LongAdder();
-  private final LongAdder subformulas = new LongAdder();
 
   @Override
-  public void obligationSent(Join join, Template template, NodeSet nodes, boolean toHub) {
-    (template.formula() == null ? atoms : subformulas).increment();
+  public void asked(Obligations batch) {
+    atoms.add(batch.size());
   }
 
   /** One defect can bring very many, so only the first, second, fourth and so on are logged. */
@@ -39,6 +36,6 @@ public final class ObligationCounter implements TrafficListener {
   }
 
   public ObligationCounts counts() {
-    return new ObligationCounts(atoms.sum(), subformulas.sum());
+    return new ObligationCounts(atoms.sum());
   }
 }

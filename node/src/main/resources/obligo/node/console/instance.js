@@ -51,9 +51,6 @@ function facts(story) {
     fact("on", html("code", story.on)),
     fact("expect", html("code", story.formula)),
     trigger && fact("trigger", event(trigger)),
-    (story.subformulas ?? []).map(({ formula, to, through }) =>
-      fact(`sent to ${to}`, html("code", formula), through && ` through ${through}`),
-    ),
     fact("in the log", story.logged ? [html("b", story.logged.verdict), " ", story.logged.reason] : "no verdict found"),
   );
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import obligo.engine.Tuning;
 import obligo.formats.Format;
 import obligo.golden.Golden;
 import obligo.model.BadInput;
@@ -21,7 +22,7 @@ class DeploymentFileTest {
   private static final String TEXT =
       """
       {"rules": "rules", "secrets": "secrets", "digest_secret": "00112233445566ff",
-       "settings": {"journal": "local", "tuning": {"relay": false}},
+       "settings": {"journal": "local", "tuning": {"checkpoint_epochs": 7}},
        "processes": [
         {"name": "a", "role": "node", "machine": "m1", "site": "s", "host": "h1", "data": "a",
          "ports": {"http": 1, "monitoring": 2, "copy": 3}},
@@ -44,7 +45,7 @@ class DeploymentFileTest {
   void whatIsLeftOutHasItsDefaultAndPathsStartAtTheFile() throws IOException {
     Deployment deployment = DeploymentFile.read(file);
 
-    assertThat(deployment.settings().tuning().relay()).isFalse();
+    assertThat(deployment.settings().tuning().checkpointEpochs()).isEqualTo(7);
     assertThat(deployment.settings().tuning().epochMs()).isEqualTo(100);
     assertThat(deployment.process("x").data()).isEqualTo(file.resolveSibling("x").toString());
     DeploymentFile.write(deployment, file);
@@ -88,6 +89,22 @@ class DeploymentFileTest {
     assertThat(deployment.verdictBytesAt("y", 0)).isEqualTo(Long.MAX_VALUE);
   }
 
+  @Test
+  void aFileOfVersionThreeLosesOnlyTheSettingsOfTheOldCore() throws IOException {
+    Path stored = Golden.DATA.resolve("deployment-file.3/deployment.json");
+    Deployment withDefaults = DeploymentFile.readAsWritten(file);
+    Files.writeString(
+        file,
+        Files.readString(stored).replace("\"journal\" :", "\"core\": \"old\", \"journal\" :"));
+    assertThat(file).content().contains("core", "router_threads");
+
+    Deployment deployment = DeploymentFile.readAsWritten(file);
+
+    assertThat(deployment.settings().tuning()).isEqualTo(Tuning.DEFAULT);
+    assertThat(deployment.settings().journal()).isEqualTo(Settings.JournalMode.LOCAL);
+    assertThat(deployment.processes()).isEqualTo(withDefaults.processes());
+  }
+
   /** A new field with a default needs no new version: older builds refuse it by its name. */
   @Test
   void aStoredFileKeepsItsMeaning() throws IOException {
@@ -109,7 +126,7 @@ class DeploymentFileTest {
           """
           "local"          | "fast"           | settings.journal must be one of [replicated, sites, local]
           "local"          | "replicated"     | the journal of node a needs 3 seats
-          "relay"          | "rely"           | settings.tuning.rely is not a known field
+          "checkpoint_e    | "check_e         | settings.tuning.check_epochs is not a known field
           "host": "h2",    | ''               | processes[2].host is missing
           "http": 1        | "http": "many"   | processes[0].ports.http is missing, or is of the wrong type
           "http": 1        | "http": 4        | port 4 of h1 is used twice, by a and by x

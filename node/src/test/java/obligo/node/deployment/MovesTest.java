@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import obligo.engine.Core;
 import obligo.golden.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -161,7 +160,7 @@ class MovesTest {
         "rules",
         Placement.spread(nodes.chars().mapToObj(Character::toString).toList(), Set.of(), machines),
         machines,
-        Settings.DEFAULT.withCore(Core.NEW),
+        Settings.DEFAULT,
         PortPlan.counting());
   }
 

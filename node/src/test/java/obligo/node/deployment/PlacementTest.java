@@ -155,21 +155,13 @@ class PlacementTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0,0,8,0", "1000000,0,8,3", "9000000,0,8,4", "1000000,16,16,2"})
-  void hubsGetThreadsForWhatTheyRoute(double routed, int least, int hubs, int threads) {
+  @CsvSource({"0,8", "16,16"})
+  void thereAreAsManyHubsAsAskedFor(int least, int hubs) {
     Deployment placed =
-        Placement.withRoutersFor(
-            routed,
-            Placement.plan(
-                "rules",
-                skewedHomes(),
-                SITE_BY_SITE,
-                least,
-                Settings.DEFAULT,
-                PortPlan.counting()));
+        Placement.plan(
+            "rules", skewedHomes(), SITE_BY_SITE, least, Settings.DEFAULT, PortPlan.counting());
 
     assertThat(placed.partitions()).hasSize(hubs);
-    assertThat(placed.settings().tuning().routerThreads()).isEqualTo(threads);
   }
 
   private static List<Placement.Home> skewedHomes() {

@@ -15,7 +15,7 @@ class FullKeysTest {
     var full = new KeyRoom(1, Set.of(0));
     Batch batch = Batch.sealed(0, List.of(new Event(0, new long[] {1}, new String[0])));
 
-    assertThat(NewNodeCore.whyNoRoomIn(full, List.of(batch), batch.start())).isPresent();
-    assertThat(NewNodeCore.whyNoRoomIn(full, List.of(batch), batch.next())).isEmpty();
+    assertThat(NodeMonitors.whyNoRoomIn(full, List.of(batch), batch.start())).isPresent();
+    assertThat(NodeMonitors.whyNoRoomIn(full, List.of(batch), batch.next())).isEmpty();
   }
 }

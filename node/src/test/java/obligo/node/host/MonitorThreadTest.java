@@ -103,7 +103,7 @@ class MonitorThreadTest {
     // The lead may come before there is a way to make a monitor.
     thread.gained(0);
     thread.start(
-        (term, inbox, _) -> {
+        (term, inbox) -> {
           made.add(new Probe(term, inbox));
           return made.getLast();
         });
@@ -307,7 +307,7 @@ class MonitorThreadTest {
     try (var seat = new MonitorThread(0, String::valueOf, new ProcessHeap(heap, 3))) {
       seat.gained(0);
       seat.start(
-          (term, inbox, _) -> {
+          (term, inbox) -> {
             // Its thread runs this once packets can be delivered, and reads none until it ends.
             inbox.execute(
                 () -> {

@@ -36,7 +36,7 @@ class GoldenLinkTest {
     Frames.Frame ours = Greeting.of(DIGEST);
     Greeting.check("b", ours, DIGEST);
 
-    for (Format format : List.of(Format.MONITOR_PACKETS, Format.REPLICATION, Format.JOURNAL)) {
+    for (Format format : List.of(Format.MONITOR_FRAMES, Format.REPLICATION, Format.JOURNAL)) {
       byte[] body =
           new String(ours.body(), UTF_8).replace(format.id(), format.id() + "0").getBytes(UTF_8);
       assertThatThrownBy(() -> Greeting.check("b", new Frames.Frame(ours.tag(), body), DIGEST))

@@ -1,6 +1,5 @@
 package obligo.testbed.bench;
 
-import obligo.engine.Core;
 import obligo.engine.Tuning;
 import obligo.model.BadInput;
 import obligo.node.deployment.Settings;
@@ -25,25 +24,6 @@ final class RunOptions {
   JournalMode journal = Settings.DEFAULT.journal();
 
   @Option(
-      names = "--core",
-      paramLabel = "old|new",
-      description = "Whose monitors run. Default: old.")
-  Core core = Settings.DEFAULT.core();
-
-  @Option(
-      names = "--patience",
-      paramLabel = "PERCENT",
-      description = "How long news may wait for company, 0 to 100. Default: ${DEFAULT-VALUE}.")
-  int patience = Tuning.DEFAULT.patiencePercent();
-
-  @Option(
-      names = "--relay",
-      paramLabel = "BOOLEAN",
-      arity = "1",
-      description = "Whether thin flows go through hubs. Default: ${DEFAULT-VALUE}.")
-  boolean relay = Tuning.DEFAULT.relay();
-
-  @Option(
       names = "--fingerprints",
       paramLabel = "BITS",
       description = "adaptive (default), whole for whole keys, or a fixed length.")
@@ -61,26 +41,10 @@ final class RunOptions {
   }
 
   Settings settings() {
-    if (patience < 0 || patience > 100) {
-      throw new BadInput("--patience must be from 0 to 100, not " + patience);
-    }
-    Tuning usual = Tuning.DEFAULT;
     return Settings.DEFAULT
         .withJournal(journal)
-        .withCore(core)
         .withDatagrams(datagrams)
-        .withTuning(
-            new Tuning(
-                usual.epochMs(),
-                patience,
-                relay,
-                fingerprintBits(),
-                usual.rendezvous(),
-                usual.subformulas(),
-                usual.historyEvents(),
-                usual.lagEpochs(),
-                usual.checkpointEpochs(),
-                usual.routerThreads()));
+        .withTuning(Tuning.DEFAULT.withFingerprintBits(fingerprintBits()));
   }
 
   private int fingerprintBits() {

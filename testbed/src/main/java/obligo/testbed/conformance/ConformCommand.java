@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import obligo.cli.Subcommand;
-import obligo.engine.Core;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -22,9 +21,6 @@ public final class ConformCommand implements Subcommand {
 
   @Parameters(paramLabel = "FOLDER", arity = "1..*")
   List<Path> folders = List.of();
-
-  @Option(names = "--core", description = "old or new. With new, the oracle is left out.")
-  Core core = Core.DEFAULT;
 
   @Option(
       names = "--faults",
@@ -45,13 +41,11 @@ public final class ConformCommand implements Subcommand {
     try {
       var conformance = new Conformance(folder);
       instances.add(conformance.instances());
-      if (core == Core.OLD) {
-        differences.addAll(conformance.checkOracle());
-      }
+      differences.addAll(conformance.checkOracle());
       differences.addAll(
           faults == null
-              ? conformance.checkBacktest(core)
-              : conformance.checkUnderFaults(core, faults + folder.toFile().getName().hashCode()));
+              ? conformance.checkBacktest()
+              : conformance.checkUnderFaults(faults + folder.toFile().getName().hashCode()));
     } catch (IOException | RuntimeException e) {
       differences.add(e.toString());
     }

@@ -19,7 +19,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Stream;
 import obligo.cli.author.BacktestCommand;
-import obligo.engine.Core;
 import obligo.engine.explain.ExplainedInstance;
 import obligo.engine.explain.InstanceExplainer;
 import obligo.engine.explain.InstanceHistory;
@@ -61,7 +60,7 @@ final class Conformance {
 
   Conformance(Path path) throws IOException {
     this.path = path;
-    folder = WorkloadFolder.loadAnyForms(path);
+    folder = WorkloadFolder.load(path);
     rules = folder.ruleSet();
     ruleNames = rules.rules().stream().map(Rule::name).toList();
     expected = parse(Files.readString(path.resolve("expected.jsonl")));
@@ -83,25 +82,25 @@ final class Conformance {
   }
 
   /** Where what {@code backtest} prints differs from what is expected. */
-  List<String> checkBacktest(Core core) throws IOException {
+  List<String> checkBacktest() throws IOException {
     var printed = new ByteArrayOutputStream();
-    BacktestCommand.print(core, folder, EpochOffset.NONE, /* allowUndeclared= */ true, printed);
+    BacktestCommand.print(folder, EpochOffset.NONE, /* allowUndeclared= */ true, printed);
     return differences("backtest", parse(printed.toString(StandardCharsets.UTF_8)));
   }
 
   /** What goes wrong in a simulated cluster that has the faults of a seed. */
-  List<String> checkUnderFaults(Core core, long seed) throws IOException {
+  List<String> checkUnderFaults(long seed) throws IOException {
     List<List<Batch>> batches = closedBatches();
     Map<Instance, Verdict> verdicts = new LinkedHashMap<>();
     expected.forEach(line -> verdicts.put(line.instance(), line.verdict()));
-    return ListedRun.underFaults(core, seed, rules, batches, verdicts).stream()
+    return ListedRun.underFaults(seed, rules, batches, verdicts).stream()
         .map(violation -> "seed " + seed + " broke " + violation)
         .toList();
   }
 
   /**
-   * Where the new core's stories of some instances differ from what is expected. What some of them
-   * say is left to prove is compiled as a rule, and must have the same verdict.
+   * Where the stories of some instances differ from what is expected. What some of them say is left
+   * to prove is compiled as a rule, and must have the same verdict.
    */
   List<String> checkStories() throws IOException {
     List<ClosedJournal> journals =

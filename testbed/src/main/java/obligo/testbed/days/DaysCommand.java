@@ -9,7 +9,6 @@ import java.util.Set;
 import obligo.cli.Subcommand;
 import obligo.cli.cluster.DataFolder;
 import obligo.cli.cluster.LocalCluster;
-import obligo.engine.Core;
 import obligo.language.RuleFile;
 import obligo.language.Rules;
 import obligo.language.WorkloadFolder;
@@ -26,7 +25,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "days",
     description = {
-      "Run meridian-days on real processes of the new core, and check every verdict.",
+      "Run meridian-days on real processes , and check every verdict.",
       "It sends 25 days of open holds unpaced, goes on in real time, kills the busiest owner and"
           + " settler, and then lets every deadline pass."
     },
@@ -131,7 +130,6 @@ public final class DaysCommand implements Subcommand {
             Rules.compile(text, days.topology()));
     Settings settings =
         Settings.DEFAULT
-            .withCore(Core.NEW)
             .withVerdictRetentionMib(KEPT_VERDICTS_MIB)
             .withLimits(
                 IngestLimits.DEFAULT

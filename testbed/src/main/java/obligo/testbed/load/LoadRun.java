@@ -17,7 +17,6 @@ import obligo.backtest.VirtualTime;
 import obligo.cli.traffic.Floorplan;
 import obligo.cli.traffic.MeteredNetwork;
 import obligo.cli.traffic.Sites;
-import obligo.engine.Core;
 import obligo.engine.Monitor;
 import obligo.formats.BatchBytes;
 import obligo.model.Batch;
@@ -81,12 +80,7 @@ final class LoadRun {
         new MeteredNetwork(layout, floorplan.sites(), time, settings.datagrams(), capacity);
     this.cluster =
         new VirtualCluster(
-            new VirtualCluster.Plan(
-                load.rules(),
-                layout,
-                settings.tuning().withRouterThreads(floorplan.routerThreads()),
-                load.seed(),
-                parallel),
+            new VirtualCluster.Plan(load.rules(), layout, settings.tuning(), load.seed(), parallel),
             time,
             meter,
             load.subscriber(() -> time.nowMs() + Sites.SERVE_MS - START_MS));
@@ -97,11 +91,6 @@ final class LoadRun {
   }
 
   /** Call it before the run. */
-  void use(Core core) {
-    cluster.use(core);
-  }
-
-  /** Call it before the run. */
   void plan(Disturbance planned) {
     disturbance = Optional.of(planned);
     targets = planned.namedIn(cluster);
@@ -109,7 +98,6 @@ final class LoadRun {
 
   /** Runs every epoch, and tells of each second when it is over. */
   void run(int warmupSeconds, Consumer<Second> afterSecond) {
-    cluster.sharePlans();
     cluster.start();
     cluster.runFor(START_MS + EPOCH_MS);
     for (int second = 0; second < load.phases().seconds(); second++) {

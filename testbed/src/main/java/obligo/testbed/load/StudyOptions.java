@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import obligo.backtest.Capacity;
 import obligo.cli.report.Report;
-import obligo.engine.Core;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.node.deployment.Settings;
@@ -80,7 +79,7 @@ public final class StudyOptions {
   @Nullable Path report;
 
   /** Runs the study, prints its results and returns the exit status. */
-  public int run(Sizing sizing, Settings settings, Core core) throws IOException {
+  public int run(Sizing sizing, Settings settings) throws IOException {
     if (!(cores > 0 && linkMbits > 0)) {
       throw new BadInput("--cores and --link-mbits must be more than 0");
     }
@@ -88,8 +87,7 @@ public final class StudyOptions {
       Report.requireWritable(report);
     }
     Capacity capacity = Capacity.ONE_CORE.withCores(cores).withLinkMbits(linkMbits);
-    var study =
-        new TrafficStudy(settings, capacity, Optional.ofNullable(kind).map(this::plan), core);
+    var study = new TrafficStudy(settings, capacity, Optional.ofNullable(kind).map(this::plan));
     long startNanos = System.nanoTime();
     Consumer<String> progress =
         line ->
@@ -99,7 +97,7 @@ public final class StudyOptions {
         folder == null
             ? study.run(sizing, strain, progress)
             : study.run(
-                WorkloadFolder.loadAnyForms(folder),
+                WorkloadFolder.load(folder),
                 sizing.seed(),
                 Optional.ofNullable(expected),
                 progress);

@@ -1,2 +1,2 @@
-/** Times the new core's settler by itself. */
+/** Times a settler by itself. */
 package obligo.testbed.settler;

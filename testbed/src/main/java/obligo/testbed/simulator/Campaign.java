@@ -11,8 +11,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
-import obligo.backtest.VirtualCluster;
-import obligo.engine.Core;
 
 /** Runs many seeds, on all cores, and keeps the score. */
 public final class Campaign {
@@ -20,22 +18,20 @@ public final class Campaign {
   private static final long LONGEST_RUN_S = 300;
 
   /** A seed that broke something, with its gravest violation first. */
-  public record Failure(long seed, Core core, Mode mode, List<Violation> violations) {
+  public record Failure(long seed, Mode mode, List<Violation> violations) {
     @Override
     public String toString() {
-      return "seed %d broke %s%n  (%d in all) ./obligo simulate --seed %d --mode %s%s%s"
+      return "seed %d broke %s%n  (%d in all) ./obligo simulate --seed %d --mode %s%s"
           .formatted(
               seed,
               violations.getFirst(),
               violations.size(),
               seed,
               mode.name().toLowerCase(Locale.ROOT),
-              core == Core.NEW ? " --core new" : "",
               mode.hasRandomRules() ? " --shrink" : "");
     }
   }
 
-  private final Core core;
   private final Optional<Mode> mode;
   private final Consumer<Failure> onFailure;
   private final Map<Invariant, Integer> failures = new EnumMap<>(Invariant.class);
@@ -49,11 +45,7 @@ public final class Campaign {
 
   /** With no mode, each seed picks its own. Failures are told one at a time. */
   public Campaign(Optional<Mode> mode, Consumer<Failure> onFailure) {
-    this(VirtualCluster.USUAL_CORE, mode, onFailure);
-  }
 
-  public Campaign(Core core, Optional<Mode> mode, Consumer<Failure> onFailure) {
-    this.core = core;
     this.mode = mode;
     this.onFailure = onFailure;
   }
@@ -79,7 +71,7 @@ public final class Campaign {
 
   /** Virtual time cannot end a loop inside a monitor, so the run gets a thread that can be left. */
   private Run.Result watch(long seed, Mode mode) {
-    var task = new FutureTask<>(() -> Simulation.run(seed, mode, core));
+    var task = new FutureTask<>(() -> Simulation.run(seed, mode));
     Thread thread = Thread.ofPlatform().daemon().start(task);
     try {
       return task.get(LONGEST_RUN_S, TimeUnit.SECONDS);
@@ -102,7 +94,7 @@ public final class Campaign {
     forgottenEpochs += result.forgottenEpochs();
     if (!result.violations().isEmpty()) {
       failures.merge(result.violations().getFirst().invariant(), 1, Integer::sum);
-      onFailure.accept(new Failure(seed, core, its, result.violations()));
+      onFailure.accept(new Failure(seed, its, result.violations()));
     }
   }
 

@@ -11,20 +11,17 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import obligo.backtest.Budget;
 import obligo.backtest.Capacity;
 import obligo.backtest.Completion;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.cli.traffic.Sites;
-import obligo.engine.Core;
 import obligo.engine.Tuning;
 import obligo.model.Batch;
 import obligo.model.Layout;
 import obligo.model.Position;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
-import obligo.monitor.IngestGate;
-import obligo.monitor.NodeMonitor;
 import obligo.testbed.oracle.Dice;
 import obligo.testbed.oracle.IndexedOracle;
 import obligo.testbed.oracle.Instance;
@@ -46,7 +43,7 @@ final class CrampedRun {
   private final CrampedCase workload;
   private final VirtualTime time = new VirtualTime();
   private final VirtualCluster cluster;
-  private final List<IngestGate> gates;
+
   private final long[] pausedUntilMs;
   private final List<Function<Instance, Optional<Oracle.Ruling>>> judges;
   private final Set<Instance> decided = new HashSet<>();
@@ -54,7 +51,7 @@ final class CrampedRun {
   private long progressedAtMs = START_MS;
   private long term;
 
-  CrampedRun(long seed, Core core) {
+  CrampedRun(long seed) {
     dice = new Dice(seed);
     workload = CrampedCase.of(dice);
     int nodes = workload.batches().size();
@@ -73,8 +70,7 @@ final class CrampedRun {
             new Network(sites, Weather.CALM, budget, Capacity.UNLIMITED, dice),
             (rule, node, epoch, index, verdict, _) ->
                 audit(new Instance(rule, node, epoch, index), verdict));
-    cluster.use(core);
-    gates = Stream.generate(() -> new IngestGate(() -> {})).limit(nodes).toList();
+
     pausedUntilMs = new long[nodes];
     var oracle =
         new IndexedOracle(
@@ -119,7 +115,7 @@ final class CrampedRun {
 
   /** The nodes whose ledgers have more to send. */
   private List<Integer> unsent() {
-    return IntStream.range(0, gates.size())
+    return IntStream.range(0, pausedUntilMs.length)
         .filter(node -> cluster.journal(node).position().epoch() < workload.epochs())
         .boxed()
         .toList();
@@ -129,14 +125,8 @@ final class CrampedRun {
     Position saved = cluster.journal(node).position();
     if (time.nowMs() >= Math.max(pausedUntilMs[node], Ledger.endMs(saved.epoch()))) {
       Batch batch = workload.batches().get(node).get((int) saved.epoch());
-      if (!(cluster.leader(node).orElseThrow().monitor() instanceof NodeMonitor monitor)
-          || gates
-              .get(node)
-              .refusal(monitor.pressure(), List.of(batch), saved, time.nowMs())
-              .isEmpty()) {
-        cluster.save(node, batch);
-        progressedAtMs = time.nowMs();
-      }
+      cluster.save(node, batch);
+      progressedAtMs = time.nowMs();
     }
   }
 

@@ -38,9 +38,6 @@ record Fault(long atMs, long forMs, Kind kind) {
   /** Every leader dies at once. */
   record Blackout() implements Kind {}
 
-  /** As a blackout, and all come back on the new core. */
-  record Upgrade() implements Kind {}
-
   /** Another seat takes the lead, and the deposed leader runs on until the end. */
   record Failover(int participant) implements Kind {}
 

@@ -10,12 +10,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import obligo.backtest.Budget;
 import obligo.backtest.Capacity;
 import obligo.backtest.Completion;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.cli.traffic.Sites;
-import obligo.engine.Core;
 import obligo.engine.Monitor;
 import obligo.engine.Tuning;
 import obligo.language.Amendment;
@@ -29,8 +29,6 @@ import obligo.model.Evidence;
 import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
-import obligo.monitor.NodeMonitor;
 import obligo.node.deployment.IngestLimits;
 import obligo.node.deployment.IngestLimits.Limit;
 import obligo.node.host.IngestQuota;
@@ -67,12 +65,7 @@ final class HostileRun {
   private static final int CANARY_RULES = 2;
   private static final int CANARY_EPOCHS = 2;
   private static final Capacity CAPACITY = Capacity.ONE_CORE.withCores(0.1);
-  static final Budget BUDGET =
-      new Budget(
-          36 << 20,
-          Budget.DEFAULT.workAStep() / 10,
-          Budget.DEFAULT.workAnEpoch() / 10,
-          Budget.DEFAULT.failuresInFlight() / 10);
+  static final Budget BUDGET = new Budget(36 << 20, Budget.DEFAULT.workAStep() / 10);
 
   /** The defaults are for a heap of 2,300 MiB, so they shrink with the heap. */
   static final IngestLimits LIMITS =
@@ -146,11 +139,6 @@ final class HostileRun {
                 audit(new Instance(rule, node, epoch, index), verdict, evidence));
   }
 
-  HostileRun on(Core core) {
-    cluster.use(core);
-    return this;
-  }
-
   Run.Result run() {
     try {
       cluster.start();
@@ -158,10 +146,7 @@ final class HostileRun {
       attack();
       finish();
       require(
-          refused
-              || (attack.harm == Harm.FULLNESS && !(monitorOf(asker) instanceof NodeMonitor))
-              || (attack.harm != Harm.FULLNESS && attack.harm != Harm.EXCESS)
-              || !violations.isEmpty(),
+          refused || attack.harm != Harm.EXCESS || !violations.isEmpty(),
           Invariant.HEAPS_ARE_BOUNDED,
           "it was never refused");
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
@@ -263,19 +248,10 @@ final class HostileRun {
 
   /** Does what a process's ingest does with a batch. Returns whether it was saved. */
   private boolean offer(int node, Batch batch) {
-    NodeMonitor.Pressure pressure =
-        monitorOf(node) instanceof NodeMonitor old ? old.pressure() : null;
-    boolean hasOwnRoom =
-        pressure == null
-            || (pressure.hasRoomForInstances(batch) && pressure.hasRoomForStates(batch));
-    boolean hasRoom = hasOwnRoom && (pressure == null || pressure.hasRoomAtPeers(batch));
-    boolean isSaved = hasRoom && cluster.offer(node, batch, quotas.get(node)).isEmpty();
+    boolean isSaved = cluster.offer(node, batch, quotas.get(node)).isEmpty();
     refused |= !isSaved;
     require(
-        isSaved
-            || (attack.harm == Harm.FULLNESS && node == asker && !hasOwnRoom)
-            || (attack == Attack.LONG_DEADLINE && node == asker && !hasRoom)
-            || (attack.harm == Harm.EXCESS && (node == asker || node == answerer)),
+        isSaved || (attack.harm == Harm.EXCESS && (node == asker || node == answerer)),
         Invariant.REFUSALS_ARE_NEEDED,
         NODES.get(node) + " was refused");
     return isSaved;

@@ -8,8 +8,7 @@ import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualMonitor;
 import obligo.backtest.VirtualTime;
 import obligo.engine.Monitor;
-import obligo.monitor.HubMonitor;
-import obligo.monitor.NodeMonitor;
+import obligo.engine.NodeMonitor;
 import obligo.testbed.oracle.Instance;
 import obligo.testbed.oracle.Knowledge;
 import obligo.testbed.oracle.Oracle;
@@ -84,11 +83,6 @@ final class IdleCheck {
   }
 
   static List<String> sleepersOf(Monitor monitor) {
-    return switch (monitor) {
-      case NodeMonitor node -> node.auditSleepers();
-      case HubMonitor hub -> hub.auditSleepers();
-      case obligo.engine.NodeMonitor node -> node.auditSleepers();
-      default -> List.of();
-    };
+    return monitor instanceof NodeMonitor node ? node.auditSleepers() : List.of();
   }
 }

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import obligo.engine.Core;
 import obligo.language.RuleSet;
 import obligo.model.Batch;
 import obligo.model.EpochOffset;
@@ -37,15 +36,11 @@ public final class ListedRun {
 
   /** Takes a trace, in which every node closes, through the harsh faults of a seed. */
   public static List<Violation> underFaults(
-      Core core,
-      long seed,
-      RuleSet rules,
-      List<List<Batch>> batches,
-      Map<Instance, Verdict> expected) {
+      long seed, RuleSet rules, List<List<Batch>> batches, Map<Instance, Verdict> expected) {
     int epochs = new Trace(batches).length();
     Trouble usual = Trouble.of(seed, Mode.HARSH, batches.size(), epochs);
     var run = new Run(rules, batches, HarshFaults.addTo(usual, epochs, /* losesForGood= */ false));
-    return new ListedRun(rules, expected, Set.of()).audit(run.on(core)).violations();
+    return new ListedRun(rules, expected, Set.of()).audit(run).violations();
   }
 
   /** The oracle is given the time before the first epoch as a gap at every node. */
@@ -61,7 +56,7 @@ public final class ListedRun {
             .map(later -> Stream.concat(Stream.of(gap), later).toList())
             .toList();
     return new ListedRun(rules, verdicts(rules, batches, whole, offset), Set.of())
-        .audit(new Run(rules, batches, scenario.trouble(), offset).on(scenario.core()));
+        .audit(new Run(rules, batches, scenario.trouble(), offset));
   }
 
   /** Met and broken must be true of the events that there were, lost or not. */
@@ -77,7 +72,7 @@ public final class ListedRun {
                         : Stream.empty())
             .collect(Collectors.toSet());
     return new ListedRun(rules, verdicts(rules, batches, batches, EpochOffset.NONE), losers)
-        .audit(new Run(rules, batches, scenario.trouble()).on(scenario.core()));
+        .audit(new Run(rules, batches, scenario.trouble()));
   }
 
   /** The instances of one trace, with the verdicts that they have in another that is moved. */

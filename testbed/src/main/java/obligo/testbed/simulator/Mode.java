@@ -38,13 +38,13 @@ public enum Mode {
    * Attack}.
    */
   HOSTILE,
-  /** As faulty, under rules that are all served by a rendezvous. */
+  /** As faulty, under rules that a rendezvous could serve. */
   RENDEZVOUS,
 
-  /** As healthy, with a rendezvous wherever there can be one. */
+  /** As healthy, under the same rules. */
   RENDEZVOUS_HEALTHY,
 
-  /** As silent, with the same rendezvous. */
+  /** As silent, under the same rules. */
   RENDEZVOUS_SILENT,
 
   /** Bursts of instances read states and events at a group, whose members crash just then. */
@@ -64,7 +64,7 @@ public enum Mode {
   SITES,
   /** As faulty, and a whole site is lost with its journals. It is checked as {@link #LOSSES} is. */
   LOST_SITE,
-  /** As faulty, under rules of the whole language. This and the next four need the new core. */
+  /** As faulty, under rules of the whole language. */
   LANGUAGE,
   LANGUAGE_HEALTHY,
   LANGUAGE_SILENT,
@@ -114,11 +114,6 @@ public enum Mode {
 
   boolean isSilent() {
     return this == SILENT || this == RENDEZVOUS_SILENT;
-  }
-
-  /** Otherwise a rendezvous opens only if it pays, which is rare among so few events. */
-  boolean forcesRendezvous() {
-    return !isTimed() || this == RENDEZVOUS_HEALTHY || this == RENDEZVOUS_SILENT;
   }
 
   boolean isHealthy() {

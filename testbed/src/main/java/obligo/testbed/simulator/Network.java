@@ -4,14 +4,14 @@ import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import obligo.backtest.Budget;
 import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.cli.traffic.Sites;
 import obligo.engine.catchup.CatchUpLimits;
 import obligo.engine.durable.Durability;
+import obligo.engine.session.SessionMeter;
 import obligo.formats.ByteReader;
-import obligo.monitor.Budget;
-import obligo.monitor.metrics.TrafficListener;
 import obligo.testbed.oracle.Dice;
 import obligo.transport.Address;
 import org.jspecify.annotations.Nullable;
@@ -76,8 +76,8 @@ final class Network implements Conditions {
   }
 
   @Override
-  public TrafficListener listenerOf(Address seat) {
-    return new TrafficListener() {
+  public SessionMeter listenerOf(Address seat) {
+    return new SessionMeter() {
       @Override
       public void lateMatch(String what) {
         lateMatches.add(new Violation(Invariant.WATERMARKS_ARE_KEPT, "at " + seat + ", " + what));

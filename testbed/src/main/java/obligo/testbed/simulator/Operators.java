@@ -6,13 +6,12 @@ import java.util.stream.IntStream;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.control.Proposal;
-import obligo.engine.Core;
+import obligo.engine.rules.Plans;
 import obligo.language.Amendment;
 import obligo.language.RuleFile;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.language.Rules;
-import obligo.monitor.plan.Plans;
 import obligo.testbed.oracle.RandomCase;
 import obligo.testbed.simulator.Operators.Change;
 import org.jspecify.annotations.Nullable;
@@ -31,16 +30,10 @@ final class Operators {
   private final VirtualTime time;
   private final VirtualCluster cluster;
   private final List<Operator> operators = new ArrayList<>();
-  private Core core = VirtualCluster.USUAL_CORE;
 
   Operators(VirtualTime time, VirtualCluster cluster) {
     this.time = time;
     this.cluster = cluster;
-  }
-
-  /** Each core works out for itself how far back a rule reads. */
-  void use(Core chosen) {
-    core = chosen;
   }
 
   void plan(Change change) {
@@ -107,10 +100,7 @@ final class Operators {
       if (proposal == null || outcome instanceof Proposal.Stale) {
         Rulebook.Version base = decided().versions().getLast();
         var amendment = Amendment.of(base.ruleSet(), rules.sources(), rules.topology(), List.of());
-        proposal =
-            core == Core.NEW
-                ? obligo.engine.rules.Plans.propose(base, amendment)
-                : Plans.propose(base, amendment);
+        proposal = Plans.propose(base, amendment);
       }
       outcome = null;
       cluster.amend(

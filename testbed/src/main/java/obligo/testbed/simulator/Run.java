@@ -9,7 +9,6 @@ import obligo.backtest.Capacity;
 import obligo.backtest.Completion;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
-import obligo.engine.Core;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.model.Batch;
@@ -98,12 +97,6 @@ final class Run {
 
   Run changing(List<Operators.Change> changes) {
     changes.forEach(operators::plan);
-    return this;
-  }
-
-  Run on(Core core) {
-    cluster.use(core);
-    operators.use(core);
     return this;
   }
 

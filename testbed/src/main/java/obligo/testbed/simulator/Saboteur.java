@@ -83,10 +83,7 @@ final class Saboteur {
           crash(participant, overAtMs - dice.between(0, (int) fault.forMs() / 2));
         }
       }
-      case Fault.Upgrade() -> {
-        begin(new Fault(fault.atMs(), fault.forMs(), new Fault.Blackout()));
-        cluster.upgrade();
-      }
+
       case Fault.Failover(int participant) ->
           takeOver(participant).ifPresent(deposed -> time.at(overAtMs, deposed::stop));
       case Fault.Pause(int participant, boolean takenOver) -> {

@@ -2,18 +2,13 @@ package obligo.testbed.simulator;
 
 import java.util.ArrayList;
 import java.util.List;
-import obligo.backtest.VirtualCluster;
-import obligo.engine.Core;
 import obligo.testbed.oracle.Dice;
 import obligo.testbed.oracle.RandomCase;
 import obligo.testbed.oracle.Trace;
 import obligo.testbed.simulator.Operators.Change;
 
 /** All that a run on random rules depends on. */
-record Scenario(Core core, Mode mode, RandomCase workload, Trouble trouble, List<Change> changes) {
-  Scenario(Mode mode, RandomCase workload, Trouble trouble, List<Change> changes) {
-    this(VirtualCluster.USUAL_CORE, mode, workload, trouble, changes);
-  }
+record Scenario(Mode mode, RandomCase workload, Trouble trouble, List<Change> changes) {
 
   static Scenario of(long seed, Mode chosen) {
     Mode mode = chosen.withBasicForms();
@@ -58,19 +53,15 @@ record Scenario(Core core, Mode mode, RandomCase workload, Trouble trouble, List
     return new Scenario(mode, workload, trouble, changes);
   }
 
-  Scenario on(Core other) {
-    return new Scenario(other, mode, workload, trouble, changes);
-  }
-
   Scenario with(RandomCase other) {
-    return new Scenario(core, mode, other, trouble, changes);
+    return new Scenario(mode, other, trouble, changes);
   }
 
   Scenario with(Trouble other) {
-    return new Scenario(core, mode, workload, other, changes);
+    return new Scenario(mode, workload, other, changes);
   }
 
   Scenario with(List<Change> others) {
-    return new Scenario(core, mode, workload, trouble, others);
+    return new Scenario(mode, workload, trouble, others);
   }
 }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import obligo.cli.Subcommand;
-import obligo.engine.Core;
 import obligo.engine.Tuning;
 import obligo.model.BadInput;
 import obligo.node.deployment.Settings;
@@ -56,18 +55,8 @@ public final class SimulateCommand implements Subcommand {
       names = "--mode",
       paramLabel = "MODE",
       description =
-          "healthy, silent, faulty, siege, changing, changing_healthy, rendezvous, rendezvous_healthy, rendezvous_silent, groups, skewed, harsh, harsh_changing, late_start, losses or loaded; on the new core also language, language_healthy, language_silent, language_changing or language_harsh. Default: a mix of the first five.")
+          "healthy, silent, faulty, siege, changing, changing_healthy, rendezvous, rendezvous_healthy, rendezvous_silent, groups, skewed, harsh, harsh_changing, late_start, losses , loaded, language, language_healthy, language_silent, language_changing or language_harsh. Default: a mix of the first five.")
   @Nullable Mode mode;
-
-  /**
-   * The new core knows the whole language. It is off because it sends more bytes so far. Turn it on
-   * to test or measure it: see journal/new-core-layout.md.
-   */
-  @Option(
-      names = "--core",
-      paramLabel = "old|new",
-      description = "Whose monitors run. Default: old.")
-  Core core = Core.DEFAULT;
 
   @Option(names = "--healthy", description = "The same as --mode healthy.")
   boolean healthy;
@@ -77,20 +66,6 @@ public final class SimulateCommand implements Subcommand {
 
   @Option(names = "--keep", paramLabel = "FOLDER", description = "Write one seed's workload here.")
   @Nullable Path keep;
-
-  @Option(
-      names = "--patience",
-      paramLabel = "PERCENT",
-      description = "With --workload: how long news may wait for company. Default: 100.")
-  int patience = Tuning.DEFAULT.patiencePercent();
-
-  /**
-   * Spares the hubs their routing, a gain that was not measured. It is off because Meridian's bytes
-   * then rose from 8.9% to 18.0% of central forwarding (journal/keys-routes-and-flushing.md). Turn
-   * it on to see what relaying saves on a workload.
-   */
-  @Option(names = "--no-relay", description = "With --workload: send every flow direct.")
-  boolean noRelay;
 
   /**
    * Gains nothing: it counts 129 bytes beyond each payload, and not 47 (journal/datagrams.md). It
@@ -105,26 +80,13 @@ public final class SimulateCommand implements Subcommand {
       description = "With --workload: 0 sends whole keys. Default: adaptive.")
   int fingerprintBits = Tuning.DEFAULT.fingerprintBits();
 
-  @Option(
-      names = "--rendezvous",
-      description =
-          "With a workload: when a group feeds its keys to hubs: ${COMPLETION-CANDIDATES}.")
-  Tuning.Choice rendezvous = Tuning.DEFAULT.rendezvous();
-
-  @Option(
-      names = "--subformulas",
-      description = "With a workload: when parts of rules travel whole: ${COMPLETION-CANDIDATES}.")
-  Tuning.Choice subformulas = Tuning.DEFAULT.subformulas();
-
   @Override
   public Integer call() throws IOException {
     if (WORKLOAD_OPTIONS.stream().anyMatch(spec.commandLine().getParseResult()::hasMatchedOption)) {
       return study();
     }
     long seed = sizes.sizing().seed();
-    if (mode != null && mode != mode.withBasicForms() && core != Core.NEW) {
-      throw new BadInput("this mode needs --core new");
-    }
+
     Optional<Mode> chosen = healthy ? Optional.of(Mode.HEALTHY) : Optional.ofNullable(mode);
     if (seeds < 1) {
       throw new BadInput("--seeds must be at least 1");
@@ -136,32 +98,19 @@ public final class SimulateCommand implements Subcommand {
       throw new BadInput(
           "--shrink and --keep work on one seed, in any mode but loaded and hostile");
     }
-    return examine(Scenario.of(seed, chosen.orElse(Mode.of(seed))).on(core));
+    return examine(Scenario.of(seed, chosen.orElse(Mode.of(seed))));
   }
 
   private int study() throws IOException {
-    Tuning usual = Tuning.DEFAULT;
-    var tuning =
-        new Tuning(
-            usual.epochMs(),
-            patience,
-            !noRelay,
-            fingerprintBits,
-            rendezvous,
-            subformulas,
-            usual.historyEvents(),
-            usual.lagEpochs(),
-            usual.checkpointEpochs(),
-            usual.routerThreads());
+    Tuning tuning = Tuning.DEFAULT.withFingerprintBits(fingerprintBits);
     var settings = Settings.DEFAULT.withTuning(tuning).withDatagrams(!noDatagrams);
-    return study.run(sizes.sizing(), settings, core);
+    return study.run(sizes.sizing(), settings);
   }
 
   private int runCampaign(long seed, Optional<Mode> chosen) {
     var shown = new AtomicInteger();
     var campaign =
         new Campaign(
-            core,
             chosen,
             failure ->
                 System.out.println(

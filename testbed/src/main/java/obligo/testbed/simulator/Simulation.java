@@ -4,13 +4,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import obligo.backtest.VirtualCluster;
-import obligo.engine.Core;
+import obligo.backtest.Budget;
 import obligo.language.RuleSet;
 import obligo.model.Batch;
 import obligo.model.Position;
-import obligo.monitor.Budget;
 import obligo.testbed.bench.check.Scorecard;
 import obligo.testbed.oracle.Dice;
 import obligo.testbed.oracle.Instance;
@@ -26,15 +23,12 @@ final class Simulation {
   private Simulation() {}
 
   static Run.Result run(long seed, Mode mode) {
-    return run(seed, mode, VirtualCluster.USUAL_CORE);
-  }
 
-  static Run.Result run(long seed, Mode mode, Core core) {
     return switch (mode) {
-      case LOADED -> runLoaded(seed, core);
-      case HOSTILE -> new HostileRun(seed).on(core).run();
-      case CRAMPED -> new CrampedRun(seed, core).run();
-      default -> run(Scenario.of(seed, mode).on(core));
+      case LOADED -> runLoaded(seed);
+      case HOSTILE -> new HostileRun(seed).run();
+      case CRAMPED -> new CrampedRun(seed).run();
+      default -> run(Scenario.of(seed, mode));
     };
   }
 
@@ -64,10 +58,8 @@ final class Simulation {
       return ListedRun.withLosses(scenario);
     }
     RuleSet rules = scenario.workload().compile();
-    var run =
-        new Run(rules, scenario.workload().batches(), scenario.trouble())
-            .on(scenario.core())
-            .with(patience);
+    var run = new Run(rules, scenario.workload().batches(), scenario.trouble()).with(patience);
+
     if (scenario.mode().isSkewed()) {
       run.checkIdleness(new Trace(scenario.workload().batches()));
     }
@@ -84,15 +76,12 @@ final class Simulation {
   }
 
   /** The naive oracle is too slow for so many events, so the workload's own is used. */
-  private static Run.Result runLoaded(long seed, Core core) {
+  private static Run.Result runLoaded(long seed) {
     Dice dice = new Dice(seed);
-    Variant[] variants =
-        Stream.of(Variant.values())
-            .filter(variant -> core == Core.NEW || variant != Variant.MERIDIAN_MONEY)
-            .toArray(Variant[]::new);
+
     var sizing =
         new Sizing(
-            dice.oneOf(variants),
+            dice.oneOf(Variant.values()),
             dice.between(4, 12),
             dice.oneOf(4_000, 20_000, 60_000),
             dice.oneOf(50, 500),
@@ -107,7 +96,6 @@ final class Simulation {
             .toList();
     Trouble trouble = Trouble.of(seed, Mode.LOADED, sizing.nodes(), sizing.epochs());
     return new Run(workload.rules(), batches, trouble)
-        .on(core)
         .run((log, _, _) -> check(log, scorecard, sizing + "\n  " + trouble));
   }
 

@@ -6,14 +6,12 @@ import static obligo.testbed.simulator.Ledger.START_MS;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import obligo.backtest.Budget;
 import obligo.cli.traffic.Sites;
 import obligo.engine.Tuning;
 import obligo.model.Layout;
-import obligo.monitor.Budget;
 import obligo.testbed.oracle.Dice;
 
 /** How a cluster is deployed, and all that goes wrong with it. */
@@ -73,7 +71,7 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
             Stream.generate(() -> dice.below(Math.max(4, partitions))).limit(nodes).toList());
     var layout = new Layout(sites.stream().map(site -> site % partitions).toList(), partitions);
     IntStream.range(0, partitions).forEach(sites::add);
-    // A cramped history or frequent checkpoints would hide a long replay behind a rendezvous.
+    // Frequent checkpoints would hide a long replay behind a rendezvous.
     boolean isRoomy = mode == Mode.GROUPS && dice.chance(0.6);
     Tuning tuning = isRoomy ? roomy(dice) : tuning(dice, mode);
     return new Setup(
@@ -84,70 +82,44 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
         mode == Mode.STARVED ? scarce(dice) : mode.isSkewed() ? stepwise(dice) : Budget.DEFAULT);
   }
 
+  /** Here and below, some throws are unused. They keep the faults that known seeds have. */
   private static Tuning tuning(Dice dice, Mode mode) {
     // What is cramped for a few events would be absurd for a thousand times as many.
     int fewBits = mode == Mode.LOADED ? 14 : 4;
-    int fewEvents = mode == Mode.LOADED ? 2_000 : 2;
-    int usualEvents = Tuning.DEFAULT.historyEvents();
-    int patience = dice.oneOf(0, 100, 100, dice.between(0, 100));
-    boolean relay = dice.chance(0.7);
-    // Collisions and a full heap are allowed to cost time, so timed runs have neither.
+
+    var _ = dice.oneOf(0, 0, 0, dice.between(0, 100));
+    var _ = dice.chance(0.7);
+    // Collisions are allowed to cost time, so timed runs have none.
     int bits =
         mode.isTimed()
             ? dice.oneOf(Tuning.ADAPTIVE, Tuning.ADAPTIVE, Tuning.WHOLE_KEYS)
             : dice.oneOf(Tuning.ADAPTIVE, Tuning.WHOLE_KEYS, fewBits, fewBits, fewBits + 4);
-    int events = mode.isTimed() ? usualEvents : dice.oneOf(fewEvents, 10 * fewEvents, usualEvents);
-    int lag = dice.oneOf(2, 4, 10, Tuning.DEFAULT.lagEpochs());
-    int checkpoint = dice.oneOf(1, 3, 10, Tuning.DEFAULT.checkpointEpochs());
-    // No dice are thrown for the two choices, so that known seeds keep their rules and faults.
-    var more = new SplittableRandom(Objects.hash(patience, relay, bits, events, lag, checkpoint));
-    Tuning.Choice[] choices = Tuning.Choice.values();
-    return new Tuning(
-        EPOCH_MS,
-        patience,
-        relay,
-        bits,
-        mode.forcesRendezvous() ? Tuning.Choice.ALWAYS : choices[more.nextInt(choices.length)],
-        choices[more.nextInt(choices.length)],
-        events,
-        // A healthy node is some epochs behind by the time that it has answered.
-        mode.isTimed() ? Math.max(lag, 16) : lag,
-        checkpoint,
-        more.nextBoolean() ? 0 : 1 + more.nextInt(3));
+    if (!mode.isTimed()) {
+      var _ = dice.below(3);
+    }
+    var _ = dice.below(4);
+    return new Tuning(EPOCH_MS, bits, dice.oneOf(1, 3, 10, Tuning.DEFAULT.checkpointEpochs()));
   }
 
   private static Tuning roomy(Dice dice) {
-    Tuning usual = Tuning.DEFAULT;
-    return new Tuning(
-        EPOCH_MS,
-        usual.patiencePercent(),
-        usual.relay(),
-        usual.fingerprintBits(),
-        dice.chance(0.8) ? Tuning.Choice.ALWAYS : usual.rendezvous(),
-        dice.oneOf(Tuning.Choice.values()),
-        usual.historyEvents(),
-        usual.lagEpochs(),
-        usual.checkpointEpochs(),
-        dice.oneOf(0, 0, 2));
+    var _ = dice.chance(0.8);
+    var _ = dice.below(3);
+    var _ = dice.below(3);
+    return Tuning.DEFAULT.forEpochsOf(EPOCH_MS);
   }
 
   private static Budget scarce(Dice dice) {
     long plenty = Budget.DEFAULT.heapBytes();
-    return new Budget(
-        dice.oneOf(9_000L, 90_000L, plenty),
-        dice.oneOf(4L, 60L, 2_000L),
-        dice.oneOf(5_000L, 1_000_000L),
-        dice.oneOf(16L, Budget.DEFAULT.failuresInFlight()));
+    var budget = new Budget(dice.oneOf(9_000L, 90_000L, plenty), dice.oneOf(4L, 60L, 2_000L));
+    var _ = dice.below(2);
+    var _ = dice.below(2);
+    return budget;
   }
 
   /** A short journal is then replayed in many steps, as a long one is with the usual budget. */
   private static Budget stepwise(Dice dice) {
     Budget usual = Budget.DEFAULT;
-    return new Budget(
-        usual.heapBytes(),
-        dice.oneOf(1_000L, 5_000L, usual.workAStep()),
-        usual.workAnEpoch(),
-        usual.failuresInFlight());
+    return new Budget(usual.heapBytes(), dice.oneOf(1_000L, 5_000L, usual.workAStep()));
   }
 
   private static Weather weather(Dice dice) {

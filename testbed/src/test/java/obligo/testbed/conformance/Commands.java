@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import obligo.backtest.VirtualCluster;
 import obligo.cli.Obligo;
 
 /** Runs a build's commands as real processes, and ends them all when it is closed. */
@@ -89,7 +88,6 @@ final class Commands implements AutoCloseable {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("-XX:TieredStopAtLevel=1", "--enable-native-access=ALL-UNNAMED"));
-    command.add("-Dobligo.core=" + VirtualCluster.USUAL_CORE);
     command.addAll(List.of("-cp", classPath, Obligo.class.getName()));
     Arrays.stream(arguments).map(Object::toString).forEach(command::add);
     return command;

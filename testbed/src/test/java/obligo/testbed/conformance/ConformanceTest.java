@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import obligo.engine.Core;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,12 +19,6 @@ class ConformanceTest {
     assertThat(folder(number).checkOracle()).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {101, 102, 103, 104, 105, 106, 107, 108})
-  void backtestAgreesWithVeriMon(int number) throws IOException {
-    assertThat(folder(number).checkBacktest(Core.OLD)).isEmpty();
-  }
-
   static List<Path> allFolders() throws IOException {
     try (Stream<Path> basic = Files.list(Path.of("src/test/resources/conformance"));
         Stream<Path> more = Files.list(Path.of("src/test/resources/more-language"))) {
@@ -35,20 +28,20 @@ class ConformanceTest {
 
   @ParameterizedTest
   @MethodSource("allFolders")
-  void theNewCoreGivesTheExpectedVerdicts(Path folder) throws IOException {
-    assertThat(new Conformance(folder).checkBacktest(Core.NEW)).isEmpty();
+  void backtestGivesTheExpectedVerdicts(Path folder) throws IOException {
+    assertThat(new Conformance(folder).checkBacktest()).isEmpty();
   }
 
   @ParameterizedTest
   @MethodSource("allFolders")
-  void theNewCoreGivesThemUnderFaultsToo(Path folder) throws IOException {
+  void aClusterGivesThemUnderFaultsToo(Path folder) throws IOException {
     long seed = folder.toFile().getName().hashCode();
-    assertThat(new Conformance(folder).checkUnderFaults(Core.NEW, seed)).isEmpty();
+    assertThat(new Conformance(folder).checkUnderFaults(seed)).isEmpty();
   }
 
   @ParameterizedTest
   @MethodSource("allFolders")
-  void theNewCoreExplainsThem(Path folder) throws IOException {
+  void storiesAgreeWithThem(Path folder) throws IOException {
     assertThat(new Conformance(folder).checkStories()).isEmpty();
   }
 

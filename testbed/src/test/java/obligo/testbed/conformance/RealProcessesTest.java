@@ -12,7 +12,6 @@ import java.util.Optional;
 import obligo.cli.cluster.Connection;
 import obligo.cli.cluster.DataFolder;
 import obligo.formats.Json;
-import obligo.golden.OldCoreOnly;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,13 +81,11 @@ class RealProcessesTest {
   }
 
   @Test
-  @OldCoreOnly("the default core refuses these forms. The test then names the new one itself")
-  void aClusterOfTheNewCoreMonitorsItsFormsAndRefusesWhatItCannotDo() throws Exception {
+  void aClusterMonitorsOptionalFieldsAndFindsTheirInstances() throws Exception {
     Path folder = Path.of("src/test/resources/more-language/absent-key");
     Path data = scratch.resolve("cluster");
-    assertThat(commands.refusal("up", folder, "--data", data)).contains("--core new");
 
-    Process up = commands.up(folder, data, "--core", "new");
+    Process up = commands.up(folder, data);
     commands.run("feed", folder, "--data", data, "--close");
     Connection.to(new DataFolder(data)).awaitSettled(() -> {});
     assertThat(instances(commands.run("verdicts", "--data", data)))
@@ -98,9 +95,6 @@ class RealProcessesTest {
         .containsPattern("broken +owned");
     up.destroy();
     assertThat(up.waitFor()).isZero();
-
-    assertThat(commands.refusal("up", folder, "--data", data, "--core", "old"))
-        .contains("holds a cluster of the new core");
   }
 
   private static List<Path> openToOthers(Path folder) throws IOException {

@@ -16,7 +16,6 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.formats.Json;
-import obligo.golden.TakesMinutes;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,60 +36,40 @@ class StoredClustersTest {
 
   @ParameterizedTest
   @CsvSource({
-    "level-1/replicated, replicated, old",
-    "level-1/local, local, old",
-    "level-1/operands, replicated, old",
-    "level-1/postponed, local, old",
-    "level-2/replicated, replicated, old",
-    "level-2/new-core, replicated, new",
-    "level-3/replicated, replicated, old",
-    "level-3/stored, replicated, new",
-    "level-4/replicated, replicated, old",
-    "level-4/stored, replicated, new",
-    "level-5/replicated, replicated, old",
-    "level-5/stored, replicated, new",
-    "level-6/replicated, replicated, old",
-    "level-6/stored, replicated, new",
-    "level-7/replicated, replicated, old",
-    "level-7/stored, replicated, new"
+    "level-1/replicated, replicated",
+    "level-1/local, local",
+    "level-1/operands, replicated",
+    "level-1/postponed, local",
+    "level-2/replicated, replicated",
+    "level-2/new-core, replicated",
+    "level-3/replicated, replicated",
+    "level-3/stored, replicated",
+    "level-4/replicated, replicated",
+    "level-4/stored, replicated",
+    "level-5/replicated, replicated",
+    "level-5/stored, replicated",
+    "level-6/replicated, replicated",
+    "level-6/stored, replicated",
+    "level-7/replicated, replicated",
+    "level-7/stored, replicated"
   })
-  void aClusterThatAReleaseWroteGoesOnToTheRightVerdicts(String name, String journal, String core)
+  void aClusterThatAReleaseWroteGoesOnToTheRightVerdicts(String name, String journal)
       throws Exception {
     unpack(name);
-    goOn(journal, core);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"level-1/replicated, replicated, true", "level-1/operands, replicated, false"})
-  void theNewCoreTakesOverAClusterOfTheOld(String name, String journal, boolean isKilled)
-      throws Exception {
-    unpack(name);
-    if (isKilled) {
-      killInTheMiddle(journal);
-    }
-    goOn(journal, "new");
-
-    Path file = data().resolve("deployment.json");
-    JsonNode deployment = JsonMapper.shared().readTree(file);
-    ((ObjectNode) deployment.get("settings")).put("core", "old");
-    JsonMapper.shared().writeValue(file, deployment);
-    String process = deployment.get("processes").get(0).get("name").asString();
-    try (var commands = new Commands(sample)) {
-      assertThat(commands.refusal("node", file, process)).contains("on the new core");
-    }
+    goOn(journal);
   }
 
   @ParameterizedTest
   @CsvSource({
-    "level-1/local, local, true",
-    "level-1/postponed, local, false",
-    "level-2/replicated, replicated, false",
-    "level-3/replicated, replicated, true"
+    "level-1/replicated, replicated",
+    "level-1/local, local",
+    "level-3/replicated, replicated"
   })
-  @TakesMinutes
-  void theNewCoreTakesOverTheOtherSamples(String name, String journal, boolean isKilled)
+  void soDoesOneThatIsKilledWhileItsOldInstancesAreTakenOver(String name, String journal)
       throws Exception {
-    theNewCoreTakesOverAClusterOfTheOld(name, journal, isKilled);
+    unpack(name);
+    killInTheMiddle(journal);
+    goOn(journal);
   }
 
   /** Kills every process once it has half of the rest of the trace, and has given a new verdict. */
@@ -98,7 +77,7 @@ class StoredClustersTest {
     List<String> rest = Files.readAllLines(sample.resolve("rest.jsonl"));
     long logged = Files.readAllLines(sample.resolve("logged.jsonl")).size();
     try (var commands = new Commands(sample)) {
-      commands.up(data().resolve("workload"), data(), "--journal", journal, "--core", "new");
+      commands.up(data().resolve("workload"), data(), "--journal", journal);
       for (List<String> batches : byNode(rest)) {
         send(batches.subList(0, batches.size() / 2));
       }
@@ -114,7 +93,7 @@ class StoredClustersTest {
     new ClusterFolder(data()).moveToFreePorts();
   }
 
-  private void goOn(String journal, String core) throws Exception {
+  private void goOn(String journal) throws Exception {
     List<String> logged = Files.readAllLines(sample.resolve("logged.jsonl"));
     Set<String> old = Set.copyOf(logged.stream().map(StoredClustersTest::outcome).toList());
     List<String> expected =
@@ -123,8 +102,7 @@ class StoredClustersTest {
             .toList();
 
     try (var commands = new Commands(sample)) {
-      Process up =
-          commands.up(data().resolve("workload"), data(), "--journal", journal, "--core", core);
+      Process up = commands.up(data().resolve("workload"), data(), "--journal", journal);
       Set<JsonNode> served =
           Set.copyOf(get("/v1/verdicts").map(StoredClustersTest::withoutCursor).toList());
       assertThat(logged)

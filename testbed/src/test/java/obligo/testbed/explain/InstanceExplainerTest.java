@@ -15,8 +15,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
-import obligo.engine.Core;
-import obligo.engine.Tuning;
 import obligo.engine.explain.ExplainedInstance;
 import obligo.engine.explain.ExplainedRule;
 import obligo.engine.explain.InstanceExplainer;
@@ -25,21 +23,14 @@ import obligo.engine.explain.JournalQuery;
 import obligo.engine.explain.PlannedRule;
 import obligo.engine.rules.PlanCache;
 import obligo.engine.settler.InquiredStates;
+import obligo.engine.settler.Settler;
 import obligo.engine.settler.SettlerLimits;
-import obligo.formats.ByteWriter;
-import obligo.formats.Format;
 import obligo.formats.VerdictJson;
 import obligo.language.Rule;
 import obligo.language.RuleSet;
-import obligo.language.Rulebook;
 import obligo.model.Batch;
 import obligo.model.EpochOffset;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
-import obligo.monitor.explain.OldStateReader;
-import obligo.monitor.explain.SingleRulePlan;
-import obligo.monitor.plan.Plans;
-import obligo.monitor.settler.Settler;
 import obligo.testbed.conformance.ClosedJournal;
 import obligo.testbed.oracle.Instance;
 import obligo.testbed.oracle.Knowledge;
@@ -47,19 +38,12 @@ import obligo.testbed.oracle.Oracle;
 import obligo.testbed.oracle.RandomCase;
 import obligo.testbed.oracle.Trace;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** Stories that are recomputed from journals, against the oracle. */
-@ParameterizedClass
-@EnumSource(Core.class)
 class InstanceExplainerTest {
   private static final int SEEDS = Integer.getInteger("seeds", 150);
   private static final int INSTANCES_A_SEED = 40;
   private static final long SECRET = 7;
-
-  @Parameter Core core = Core.OLD;
 
   @Test
   void aStoryEndsWithTheRightVerdictAtTheEpochWhenItBecameDecidable() {
@@ -93,7 +77,7 @@ class InstanceExplainerTest {
 
   @Test
   void aStateIsUnknownInEpochsThatAreAskedAboutAfterItsNodeHasClosed() {
-    checkVerdictsAndEpochs(new World(core, 307));
+    checkVerdictsAndEpochs(new World(307));
   }
 
   @Test
@@ -134,16 +118,13 @@ class InstanceExplainerTest {
   }
 
   private void forEachSeed(Consumer<World> check) {
-    LongStream.range(0, SEEDS).mapToObj(seed -> new World(core, seed)).forEach(check);
-    if (core == Core.NEW) {
-      LongStream.range(0, SEEDS / 5)
-          .mapToObj(seed -> new World(core, seed, RandomCase.ofAnyKind(seed)))
-          .forEach(check);
-    }
+    LongStream.range(0, SEEDS).mapToObj(seed -> new World(seed)).forEach(check);
+    LongStream.range(0, SEEDS / 5)
+        .mapToObj(seed -> new World(seed, RandomCase.ofAnyKind(seed)))
+        .forEach(check);
   }
 
   private static final class World {
-    final Core core;
     final long seed;
     final Random random;
     final RandomCase given;
@@ -151,12 +132,11 @@ class InstanceExplainerTest {
     final Trace trace;
     final Oracle oracle;
 
-    World(Core core, long seed) {
-      this(core, seed, seed % 4 == 0 ? RandomCase.enduring(seed) : RandomCase.of(seed));
+    World(long seed) {
+      this(seed, seed % 4 == 0 ? RandomCase.enduring(seed) : RandomCase.of(seed));
     }
 
-    World(Core core, long seed, RandomCase given) {
-      this.core = core;
+    World(long seed, RandomCase given) {
       this.seed = seed;
       random = new Random(seed);
       this.given = given;
@@ -173,7 +153,7 @@ class InstanceExplainerTest {
 
     ExplainedRule rule(Instance instance) {
       Rule rule = rules.rules().get(instance.rule());
-      return core == Core.NEW ? new PlannedRule(rules, rule) : new SingleRulePlan(rules, rule);
+      return new PlannedRule(rules, rule);
     }
 
     InstanceHistory tell(
@@ -203,9 +183,7 @@ class InstanceExplainerTest {
                                       lookups.apply(node),
                                       journals.get(node),
                                       EpochOffset.NONE,
-                                      core == Core.NEW
-                                          ? InquiredStates.opener(SECRET)
-                                          : OldStateReader::new,
+                                      InquiredStates.opener(SECRET),
                                       mayGoOn)
                                   .ask(epochs)));
       return new InstanceExplainer(subject, nodes, FOREVER).tell(1 + random.nextInt(8));
@@ -230,23 +208,10 @@ class InstanceExplainerTest {
         return whole;
       }
       long first = mayPurge ? random.nextLong(whole.next() / 2 + 1) : 0;
-      if (core == Core.NEW) {
-        var settler =
-            new obligo.engine.settler.Settler(0, whole, SECRET, 0, null, () -> SettlerLimits.USUAL);
-        settler.addPlan(PlanCache.compile(rules));
-        byte[] checkpoint = settler.checkpoint(random.nextLong(first, whole.next() + 1));
-        return new ClosedJournal(batches, first, Optional.of(checkpoint));
-      }
-      Settler settler =
-          new Settler(
-              0, whole, new Plans(Rulebook.of(rules)), Tuning.DEFAULT, Budget.DEFAULT, _ -> {});
-      for (long at = random.nextLong(first, whole.next() + 1); settler.next() < at; ) {
-        settler.take(whole.read(settler.next()));
-      }
-      ByteWriter checkpoint = new ByteWriter();
-      Format.CHECKPOINT.writeHeader(checkpoint);
-      settler.save(checkpoint);
-      return new ClosedJournal(batches, first, Optional.of(checkpoint.toByteArray()));
+      var settler = new Settler(0, whole, SECRET, 0, null, () -> SettlerLimits.USUAL);
+      settler.addPlan(PlanCache.compile(rules));
+      byte[] checkpoint = settler.checkpoint(random.nextLong(first, whole.next() + 1));
+      return new ClosedJournal(batches, first, Optional.of(checkpoint));
     }
 
     String describe(Instance instance, InstanceHistory story) {

@@ -27,8 +27,8 @@ import obligo.testbed.conformance.ClosedJournal;
 import org.junit.jupiter.api.Test;
 
 /**
- * The journal keeps the epochs from 10 on, and the new core's monitors need those from 50 on. Key 1
- * is on from 0 until 30, and key 2 from 15 until 60.
+ * The journal keeps the epochs from 10 on, and the monitors need those from 50 on. Key 1 is on from
+ * 0 until 30, and key 2 from 15 until 60.
  */
 class StatesOfAStoryTest {
   private static final RuleSet RULES =

@@ -13,7 +13,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import obligo.backtest.Capacity;
 import obligo.golden.KnownBug;
-import obligo.golden.NewCoreOnly;
 import obligo.language.WorkloadFolder;
 import obligo.node.deployment.Settings;
 import obligo.testbed.workload.Folders;
@@ -66,7 +65,6 @@ class DelayAndTrafficTest {
   }
 
   @Test
-  @NewCoreOnly // Both cores have it, and one costly run is enough.
   @KnownBug(value = "bytes", fails = "the share of bytes")
   void bytesStayBelowATenthWhereRulesSearchAGroup() throws IOException {
     write(new Sizing(Variant.UNADDRESSED, NODES, 3_000 * NODES, 50, 6, 1));
@@ -77,7 +75,6 @@ class DelayAndTrafficTest {
   }
 
   @Test
-  @NewCoreOnly // Both cores have it, and one costly run is enough.
   @KnownBug(value = "pause-bytes", fails = "the worst second's bytes")
   void aNodeThatReturnsFromAPauseDoesNotDoubleTheTraffic() throws IOException {
     writeMeridian(NODES, 400, 26);

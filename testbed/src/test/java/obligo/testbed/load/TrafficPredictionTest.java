@@ -21,8 +21,6 @@ import obligo.cli.traffic.DiskPrediction;
 import obligo.cli.traffic.Floorplan;
 import obligo.cli.traffic.TrafficPrediction;
 import obligo.cli.traffic.TrafficPrediction.JoinCost;
-import obligo.engine.Core;
-import obligo.engine.Tuning;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.node.deployment.Settings;
@@ -32,13 +30,8 @@ import obligo.testbed.workload.Sizing;
 import obligo.testbed.workload.Variant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** What {@code check --plan --sample} predicts. */
-@ParameterizedClass
-@EnumSource(Core.class)
 class TrafficPredictionTest {
   private static final long FIRST_EPOCH = 17_000_000_000L;
   private static final int PER_EPOCH = 20;
@@ -53,7 +46,6 @@ class TrafficPredictionTest {
   private static final String PACKED =
       "rule packed on o: order at shop expect eventually[0,5] packed(id == o.id) at depots\n";
 
-  @Parameter Core core = Core.DEFAULT;
   @TempDir Path root;
 
   @Test
@@ -62,10 +54,9 @@ class TrafficPredictionTest {
     var run =
         new LoadRun(
             new FolderLoad(meridian("long", 14), 1, Surge.NONE, Optional.empty()),
-            Settings.DEFAULT.withCore(core),
+            Settings.DEFAULT,
             Capacity.ONE_CORE,
             /* parallel= */ false);
-    run.use(core);
     run.run(4, _ -> {});
     List<LoadRun.Second> steady = run.course().subList(4, 14);
 
@@ -114,16 +105,6 @@ class TrafficPredictionTest {
   }
 
   @Test
-  void aSubformulaThatIsDecidedOnArrivalTakesNoMoreMessagesThanItsAtom() throws IOException {
-    WorkloadFolder folder =
-        shop("back", "rule r on p: paid at bank expect once[0,5] order(id == p.id) at shop", 100);
-    Tuning.Choice usual = Tuning.DEFAULT.rendezvous();
-
-    assertThat(predict(folder, usual, Tuning.Choice.ALWAYS).messages())
-        .isCloseTo(predict(folder, usual, Tuning.Choice.NEVER).messages(), withinPercentage(3));
-  }
-
-  @Test
   void theDiskOfLongRulesFollowsFromTheSamplesRates() throws IOException {
     DiskPrediction disk = DiskPrediction.of(shop("days", PAID.replace("[0,5]", "[0,1d]"), 60));
     assertThat(disk).isEqualTo(new DiskPrediction(PER_EPOCH * 864_000.0 * 85, 0, 0));
@@ -145,8 +126,7 @@ class TrafficPredictionTest {
   }
 
   private TrafficPrediction predict(WorkloadFolder folder) throws IOException {
-    return TrafficPrediction.of(
-        folder, Floorplan.of(folder), Settings.DEFAULT.withCore(core), _ -> {});
+    return TrafficPrediction.of(folder, Floorplan.of(folder), Settings.DEFAULT, _ -> {});
   }
 
   /** So few that they go through a hub, to which the bank then feeds all its payments. */
@@ -158,27 +138,7 @@ class TrafficPredictionTest {
         "order",
         IntStream.range(0, 60),
         epoch -> IntStream.of(epoch * payments));
-    return predict(folder, Tuning.Choice.ALWAYS, Tuning.Choice.NEVER);
-  }
-
-  private TrafficPrediction predict(
-      WorkloadFolder folder, Tuning.Choice rendezvous, Tuning.Choice subformulas)
-      throws IOException {
-    Tuning usual = Tuning.DEFAULT;
-    var tuning =
-        new Tuning(
-            usual.epochMs(),
-            usual.patiencePercent(),
-            usual.relay(),
-            usual.fingerprintBits(),
-            rendezvous,
-            subformulas,
-            usual.historyEvents(),
-            usual.lagEpochs(),
-            usual.checkpointEpochs(),
-            usual.routerThreads());
-    return TrafficPrediction.of(
-        folder, Floorplan.of(folder), Settings.DEFAULT.withCore(core).withTuning(tuning), _ -> {});
+    return predict(folder);
   }
 
   private WorkloadFolder meridian(String name, int seconds) throws IOException {

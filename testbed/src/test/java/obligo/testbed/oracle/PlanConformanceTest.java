@@ -37,7 +37,7 @@ class PlanConformanceTest {
   @ParameterizedTest
   @MethodSource("folders")
   void eachVerdictIsTheExpectedOneAndComesWhenItIsDecidable(Path path) throws IOException {
-    WorkloadFolder folder = WorkloadFolder.loadAnyForms(path);
+    WorkloadFolder folder = WorkloadFolder.load(path);
     RuleSet rules = folder.ruleSet();
     List<String> names = rules.rules().stream().map(Rule::name).toList();
     Trace trace = traceOf(folder);

@@ -1,18 +1,17 @@
 package obligo.testbed.simulator;
 
 import static obligo.testbed.simulator.SmallCluster.ACK;
-import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import obligo.backtest.Budget;
 import obligo.language.Circumstances;
 import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,15 +27,11 @@ class AbandoningTest {
   @Test
   void aCostlyRuleThatIsRemovedStillGetsEveryVerdict() {
     String hot = "rule hot on r: req at a expect always[0,50] not ack(k == r.k, n > r.n) at b";
-    var cluster =
-        new SmallCluster(NODES, OTHER + hot, new Budget(1L << 30, 20_000, 20_000, 32_000));
+    var cluster = new SmallCluster(NODES, OTHER + hot, new Budget(1L << 30, 20_000));
     for (int epoch = 0; epoch < 20; epoch++) {
       cluster.seal(A, events(REQ, 20, _ -> 1));
       cluster.seal(B, events(ACK, 100, _ -> 1));
       cluster.tick();
-    }
-    if (ON_OLD_CORE) {
-      assertThat(cluster.monitor(A).status().costly()).containsKey("hot");
     }
 
     cluster.change(OTHER);
@@ -122,9 +117,7 @@ class AbandoningTest {
   void abandoningARuleLetsInTheLedgerThatItsInstancesKeptOut(String place) {
     var cluster =
         new SmallCluster(
-            NODES,
-            OTHER + DAILY.replace("at b", "at " + place),
-            Budget.forHeap(ON_OLD_CORE ? 2 << 20 : 8 << 20));
+            NODES, OTHER + DAILY.replace("at b", "at " + place), Budget.forHeap(8 << 20));
     int epochs = 500;
     for (int epoch = 0; epoch < epochs; epoch++) {
       cluster.seal(A, keysOf(epoch));
@@ -132,9 +125,6 @@ class AbandoningTest {
     }
     cluster.change(OTHER);
     cluster.idle(100, A, B);
-    if (ON_OLD_CORE) {
-      assertThat(cluster.hasRoom(A, keysOf(0))).isFalse();
-    }
 
     cluster.change(OTHER, "daily");
     cluster.idle(50, A, B);

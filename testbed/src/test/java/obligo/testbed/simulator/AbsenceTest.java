@@ -1,11 +1,11 @@
 package obligo.testbed.simulator;
 
-import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import obligo.backtest.Budget;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
@@ -16,8 +16,6 @@ import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
-import obligo.monitor.NodeMonitor;
 import obligo.testbed.load.Scales;
 import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
@@ -100,10 +98,7 @@ class AbsenceTest {
   @Test
   void thePastOfStatesLeavesMemoryAndIsReadBackForTheNodeThatReturns() {
     Budget usual = Budget.DEFAULT;
-    VirtualCluster cluster =
-        start(
-            STATE_RULES,
-            new Budget(12 << 20, usual.workAStep(), usual.workAnEpoch(), usual.failuresInFlight()));
+    VirtualCluster cluster = start(STATE_RULES, new Budget(12 << 20, usual.workAStep()));
     run(cluster, 20, NODES.size());
     run(cluster, 2 * Tuning.DEFAULT.checkpointEpochs(), AWAY);
     assertNoneButTheOwnerGrows(cluster, 4 * Tuning.DEFAULT.checkpointEpochs(), MOST_BYTES_AN_EVENT);
@@ -144,9 +139,6 @@ class AbsenceTest {
     cluster.runFor(5_000);
 
     long[] bytes = weigh(cluster);
-    if (ON_OLD_CORE) {
-      assertThat(bytes[AWAY]).isGreaterThan(100L * open);
-    }
     assertThat(bytes[NODES.size()]).isLessThan(100L * open);
   }
 
@@ -173,16 +165,10 @@ class AbsenceTest {
     return cluster;
   }
 
-  /** No ledger may be refused meanwhile. */
   private void run(VirtualCluster cluster, int epochs, int sendingNodes) {
     for (long end = epoch + epochs; epoch < end; epoch++) {
       for (int node = 0; node < sendingNodes; node++) {
-        Batch batch = batchOf(node, epoch);
-        if (node != AWAY
-            && cluster.leader(node).orElseThrow().monitor() instanceof NodeMonitor monitor) {
-          assertThat(monitor.pressure().hasRoomForStates(batch)).isTrue();
-        }
-        cluster.save(node, batch);
+        cluster.save(node, batchOf(node, epoch));
       }
       cluster.runFor(Ledger.EPOCH_MS);
     }

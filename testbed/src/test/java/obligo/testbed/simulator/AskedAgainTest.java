@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
-import obligo.engine.Core;
 import obligo.engine.Tuning;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
@@ -118,8 +117,7 @@ class AskedAgainTest {
             arriveAfterMs.accept(LINK_MS);
           }
         };
-    Tuning.Choice never = Tuning.Choice.NEVER;
-    var tuning = new Tuning(100, 100, true, fingerprintBits, never, never, 1_000, 64, 300, 0);
+    var tuning = new Tuning(100, fingerprintBits, 300);
     time = new VirtualTime();
     verdicts = 0;
     var cluster =
@@ -131,7 +129,6 @@ class AskedAgainTest {
               verdicts++;
               lastVerdictMs = time.nowMs();
             });
-    cluster.use(Core.NEW);
     cluster.start();
     cluster.runFor(2_000);
     return cluster;

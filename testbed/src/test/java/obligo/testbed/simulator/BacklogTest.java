@@ -7,10 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import obligo.golden.KnownBug;
+import obligo.backtest.Budget;
 import obligo.model.Event;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,7 +102,6 @@ class BacklogTest {
   }
 
   @Test
-  @KnownBug(value = "H6", core = "old", fails = "to be less than: 1048576L")
   void norDoesAHubWithWhatItTookMeanwhile() {
     assertThat(relayWhileItIsPaused().heaviest).isLessThan(SMALL_HEAP_BYTES / 2);
   }

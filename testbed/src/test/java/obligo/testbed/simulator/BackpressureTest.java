@@ -1,18 +1,16 @@
 package obligo.testbed.simulator;
 
 import static obligo.testbed.simulator.SmallCluster.ACK;
-import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import obligo.backtest.Budget;
 import obligo.golden.KnownBug;
-import obligo.golden.OldCoreOnly;
 import obligo.model.Event;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,7 +55,6 @@ class BackpressureTest {
   @Test
   @KnownBug(
       value = "no backpressure",
-      core = "new",
       fails = "aLedgerThatNobodyWaitsForStaysRefused: .* to be less than")
   void aLedgerThatNobodyWaitsForStaysRefused() {
     SmallCluster cluster = start("at a expect always[0,600] not ack(k == r.k) at b");
@@ -75,20 +72,6 @@ class BackpressureTest {
     insist(cluster, 200, A, B);
 
     assertThat(cluster.nextEpoch(A)).isEqualTo(200);
-  }
-
-  @Test
-  @OldCoreOnly("refusing a ledger for its open instances")
-  void aFullNodeTakesTheEventsThatEndItsInstancesAtOnce() {
-    SmallCluster cluster = start("at a expect eventually[0,864000] ack(k == r.k) at here");
-    while (cluster.offer(A, requests(cluster, A))) {
-      cluster.tick();
-    }
-
-    assertThat(cluster.offer(A, events(ACK, RATE * (int) cluster.nextEpoch(A), i -> 2 * i)))
-        .isTrue();
-    cluster.idle(5, A);
-    assertThat(cluster.hasRoom(A, requests(cluster, A))).isTrue();
   }
 
   @Test
@@ -247,25 +230,18 @@ class BackpressureTest {
     cluster.idle(2_000, A, B);
 
     assertThat(cluster.verdictsOf("long")).hasSize(RATE * 12).containsOnly(Verdict.MET);
-    if (ON_OLD_CORE) {
-      assertThat(cluster.pressure(A).openBytes()).isLessThan(HEAP_BYTES / 3);
-    } else {
-      assertThat(Scales.bytesReachedFrom(cluster.monitor(A)) - empty).isLessThan(HEAP_BYTES / 3);
-    }
+    assertThat(Scales.bytesReachedFrom(cluster.monitor(A)) - empty).isLessThan(HEAP_BYTES / 3);
   }
 
   @Test
   void instancesThatHadToLeaveMemoryCanBeAbandonedAndThenTheirLedgerIsLetIn() {
     SmallCluster cluster = start("at a expect eventually ack(k == r.k) at b");
-    int epochs = ON_OLD_CORE ? 1_400 : 120;
+    int epochs = 120;
     for (int epoch = 0; epoch < epochs; epoch++) {
       cluster.seal(A, requests(cluster, A));
       cluster.idle(1, B);
     }
     cluster.idle(100, A, B);
-    if (ON_OLD_CORE) {
-      assertThat(cluster.hasRoom(A, requests(cluster, A))).isFalse();
-    }
 
     cluster.change("rule other on r: req at a expect not ack at here", "long");
     cluster.idle(100, A, B);

@@ -7,14 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
-import obligo.engine.Core;
+import obligo.backtest.Budget;
 import obligo.engine.Monitor;
 import obligo.engine.MonitorStatus;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
 import org.junit.jupiter.api.Test;
 
-/** What the new core's catch-up costs, in counted work. */
+/** What catch-up costs, in counted work. */
 class CatchUpCostTest {
   private static final String ACKED =
       "rule acked on r: req at a expect eventually[0,10] ack(k == r.k) at b";
@@ -86,7 +85,6 @@ class CatchUpCostTest {
 
   private static SmallCluster start(String rules) {
     var cluster = new SmallCluster(List.of("a", "b"), rules, Budget.DEFAULT);
-    cluster.virtual.use(Core.NEW);
     cluster.restartAll();
     cluster.virtual.runFor(1_000);
     return cluster;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import obligo.backtest.Budget;
 import obligo.backtest.Capacity;
-import obligo.monitor.Budget;
 import org.junit.jupiter.api.Test;
 
 /** An owner has a minute of light epochs to catch up on, behind one that sets its hub back. */

@@ -9,8 +9,6 @@ import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.engine.Tuning;
-import obligo.engine.Tuning.Choice;
-import obligo.golden.KnownBug;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -43,23 +41,15 @@ class ChainTest {
   private final List<Verdict> verdicts = new ArrayList<>();
 
   @Test
-  void aChainThatStaysWithItsOwnerIsFinishedByItsSecondNode() {
-    run(Choice.NEVER);
+  void aChainIsFinishedByItsSecondNode() {
+    run();
 
     assertThat(verdicts).containsExactly(Verdict.MET);
   }
 
   @Test
-  @KnownBug(value = "U7", core = "old", fails = "actual: .. to contain exactly")
-  void aChainThatHasTravelledIsFinishedByItsSecondNode() {
-    run(Choice.ALWAYS);
-
-    assertThat(verdicts).containsExactly(Verdict.MET);
-  }
-
-  @Test
-  void aChainThatHasTravelledIsFinishedOnceAnotherReplicaLeadsItsFirstNode() {
-    VirtualCluster cluster = run(Choice.ALWAYS);
+  void andOnlyOnceThoughAnotherReplicaLeadsItsFirstNode() {
+    VirtualCluster cluster = run();
     cluster.lead(new Address(FIRST, 1), 1);
     cluster.runFor(2_000);
 
@@ -72,7 +62,7 @@ class ChainTest {
     var run =
         new ScriptedCluster(
             new Topology(List.of("a", "b", "c"), Map.of()),
-            tuning(Choice.ALWAYS),
+            Tuning.DEFAULT,
             """
             rule chain on p: pay at a expect eventually[0,5] (
               approve(k == p.k) at b and eventually[0,30] ack(k == p.k) at c
@@ -89,17 +79,13 @@ class ChainTest {
     }
   }
 
-  private static Tuning tuning(Choice subformulas) {
-    return new Tuning(
-        100, 100, true, Tuning.ADAPTIVE, Choice.NEVER, subformulas, 1_000, 64, 300, 0);
-  }
+  private VirtualCluster run() {
 
-  private VirtualCluster run(Choice subformulas) {
-    Tuning tuning = tuning(subformulas);
     var rules = Rules.compile(RULES, new Topology(List.of("asker", "first", "second"), Map.of()));
     var cluster =
         new VirtualCluster(
-            new VirtualCluster.Plan(rules, new Layout(List.of(0, 0, 0), 1), tuning, 0, false),
+            new VirtualCluster.Plan(
+                rules, new Layout(List.of(0, 0, 0), 1), Tuning.DEFAULT, 0, false),
             new VirtualTime(),
             new Conditions() {},
             (_, _, _, _, verdict, _) -> verdicts.add(verdict));

@@ -75,18 +75,7 @@ class CoderLimitsTest {
   @ParameterizedTest
   @ValueSource(ints = {200_000, 1 << 29, Integer.MAX_VALUE})
   void nodesMayBeAllowedAnyLag(int lagEpochs) {
-    var tuning =
-        new Tuning(
-            100,
-            100,
-            true,
-            Tuning.ADAPTIVE,
-            Tuning.Choice.ALWAYS,
-            Tuning.Choice.NEVER,
-            1_000,
-            lagEpochs,
-            300,
-            0);
+    var tuning = Tuning.DEFAULT;
     String rules =
         """
         rule calm on epoch expect not ping at a

@@ -9,8 +9,8 @@ import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.stream.IntStream;
+import obligo.backtest.Budget;
 import obligo.engine.MonitorStatus;
-import obligo.monitor.Budget;
 import org.junit.jupiter.api.Test;
 
 /** A monitor does nothing else while it gives its status, and any reader may ask for that. */

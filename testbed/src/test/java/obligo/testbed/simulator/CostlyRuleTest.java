@@ -11,7 +11,6 @@ import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
-import obligo.engine.Core;
 import obligo.engine.MonitorStatus;
 import obligo.engine.Tuning;
 import obligo.language.Rules;
@@ -25,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** On the new core, a rule that needs several times a processor is late alone. */
+/** A rule that needs several times a processor is late alone. */
 class CostlyRuleTest {
   private static final int EPOCHS = 35;
   private static final int HOT_A_EPOCH = 1_000;
@@ -138,7 +137,6 @@ class CostlyRuleTest {
                 lateness.add(now - epoch - (isUnanswered ? 2 : 0));
               }
             });
-    cluster.use(Core.NEW);
     cluster.start();
     cluster.runFor(1_000);
     return cluster;

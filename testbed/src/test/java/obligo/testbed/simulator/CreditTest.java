@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import obligo.backtest.Budget;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
 

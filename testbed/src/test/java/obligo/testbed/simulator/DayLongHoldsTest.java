@@ -5,19 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import obligo.backtest.Budget;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
-import obligo.engine.Core;
 import obligo.engine.Tuning;
-import obligo.golden.KnownBug;
-import obligo.golden.TakesMinutes;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
-import obligo.monitor.Budget;
 import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
 
@@ -37,27 +34,14 @@ class DayLongHoldsTest {
   /** With a twentieth of that heap, which pending sets would fill in a third of the time. */
   @Test
   void oneInEachEpochLeavesTheLogRoomForOtherRules() {
-    run(Core.NEW, LOG_HEAP_BYTES / 20);
+    run(LOG_HEAP_BYTES / 20);
   }
 
-  /** It takes two minutes. This core shelves nothing. */
-  @Test
-  @TakesMinutes
-  void soItDoesUnderTheOldCore() {
-    run(Core.OLD, LOG_HEAP_BYTES);
+  private static void run(long logHeapBytes) {
+    run(logHeapBytes, EPOCHS);
   }
 
-  @Test
-  @KnownBug(value = "H66", fails = "run:.*to be greater than or equal to: 3995L")
-  void soItDoesUnderTheOldCoreWithATinyHeap() {
-    run(Core.OLD, LOG_HEAP_BYTES / 300, 4_000);
-  }
-
-  private static void run(Core core, long logHeapBytes) {
-    run(core, logHeapBytes, EPOCHS);
-  }
-
-  private static void run(Core core, long logHeapBytes, int epochs) {
+  private static void run(long logHeapBytes, int epochs) {
     var heaps =
         new Conditions() {
           @Override
@@ -67,7 +51,7 @@ class DayLongHoldsTest {
 
           @Override
           public Budget budgetOf(Address node) {
-            return Budget.DEFAULT.alone();
+            return Budget.DEFAULT;
           }
         };
     long[] newest = {-1};
@@ -84,7 +68,6 @@ class DayLongHoldsTest {
             new VirtualTime(),
             heaps,
             (_, _, epoch, _, _, _) -> newest[0] = Math.max(newest[0], epoch));
-    cluster.use(core);
     cluster.start();
 
     for (int epoch = 0; epoch <= epochs; epoch++) {

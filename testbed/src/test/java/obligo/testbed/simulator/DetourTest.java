@@ -1,6 +1,5 @@
 package obligo.testbed.simulator;
 
-import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashSet;
@@ -140,10 +139,6 @@ class DetourTest implements Conditions {
       run(1, 2);
       mostEpochs = Math.max(mostEpochs, status().progressedThrough() - status().loggedThrough());
       assertThat(status().unloggedMs()).isLessThan(500);
-    }
-
-    if (ON_OLD_CORE) {
-      assertThat(mostEpochs).isGreaterThan(50);
     }
   }
 

@@ -5,10 +5,9 @@ import static obligo.testbed.simulator.SmallCluster.REQ;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import obligo.golden.NewCoreOnly;
+import obligo.backtest.Budget;
 import obligo.model.Batch;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -48,7 +47,6 @@ class DrainingTest {
 
   /** They stop their node's epochs long before the first is old enough for the store. */
   @Test
-  @NewCoreOnly
   void moreHoldsThanCanEvenWaitInTheHeapDoNotStopTheirNodeForGood() {
     var cluster =
         new SmallCluster(
@@ -72,7 +70,6 @@ class DrainingTest {
 
   /** Most are postponed, and so is the leap. The store makes room for them in turn. */
   @Test
-  @NewCoreOnly
   void norDoSoManyWithNoDeadlineGoWithoutTheirVerdicts() {
     var cluster =
         new SmallCluster(List.of("a", "s"), RULE.replace("[0,864000]", ""), Budget.DEFAULT);
@@ -94,6 +91,6 @@ class DrainingTest {
 
   /** They leave epochs partly opened, as large epochs do with steps of the usual length. */
   private static Budget withShortSteps(long heapMib) {
-    return new Budget(heapMib << 20, 2_000, 80_000, 32_000);
+    return new Budget(heapMib << 20, 2_000);
   }
 }

@@ -20,7 +20,6 @@ import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualMonitor;
 import obligo.backtest.VirtualTime;
-import obligo.engine.Core;
 import obligo.engine.MonitorStatus;
 import obligo.engine.NodeMonitor;
 import obligo.engine.Tuning;
@@ -946,7 +945,6 @@ class DurablePathTest {
                             new Instance(rule, node, epoch, index),
                             new Logged(verdict, time.nowMs())))
                     .isNull());
-    cluster.use(Core.NEW);
     if (hasLocalJournals) {
       cluster.useLocalJournals();
     }
@@ -972,17 +970,7 @@ class DurablePathTest {
 
   private Tuning tuning() {
     Tuning usual = Tuning.DEFAULT;
-    return new Tuning(
-        epochMs,
-        usual.patiencePercent(),
-        usual.relay(),
-        usual.fingerprintBits(),
-        usual.rendezvous(),
-        usual.subformulas(),
-        usual.historyEvents(),
-        usual.lagEpochs(),
-        keepsJournals ? 1_000_000 : 3,
-        usual.routerThreads());
+    return new Tuning(epochMs, usual.fingerprintBits(), keepsJournals ? 1_000_000 : 3);
   }
 
   private void feed(VirtualCluster cluster, IntConsumer inEachEpoch) {

@@ -1,7 +1,6 @@
 package obligo.testbed.simulator;
 
 import static obligo.testbed.simulator.SmallCluster.ACK;
-import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,13 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import obligo.backtest.Budget;
 import obligo.engine.Monitor;
 import obligo.engine.heap.HeapShare;
 import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
 
@@ -192,9 +191,6 @@ class EpochRunsTest {
       IntStream.range(0, EPOCHS_A_TICK).forEach(_ -> cluster.seal(A, List.of()));
       cluster.tick();
     }
-    if (ON_OLD_CORE) {
-      assertThat(hub(cluster).logIsFull()).isTrue();
-    }
 
     IntStream.range(0, EPOCHS).forEach(_ -> cluster.seal(B, List.of()));
     cluster.idle(2_000, A, B);
@@ -204,7 +200,6 @@ class EpochRunsTest {
   }
 
   @Test
-  @KnownBug(value = "P40", core = "old", fails = "expected: 20000 but")
   void andHoldUpNoRuleThatDoesNotReadIt() {
     var cluster =
         new SmallCluster(

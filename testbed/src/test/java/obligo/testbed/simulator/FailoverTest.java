@@ -7,17 +7,16 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import obligo.backtest.Budget;
 import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.engine.Tuning;
-import obligo.golden.KnownBug;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Layout;
 import obligo.model.Topology;
-import obligo.monitor.Budget;
 import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
 
@@ -72,7 +71,6 @@ class FailoverTest {
   }
 
   @Test
-  @KnownBug(value = "P2", core = "old", fails = "failOver:.*actual: .700, .*. to contain exactly")
   void norDoesAnOwnersWhoseSuccessorHasNoRoomForTheOldInstances() {
     successorsHeapBytes = 32L << 20;
     failOver(A);
@@ -196,7 +194,7 @@ class FailoverTest {
 
               @Override
               public Budget budget() {
-                return new Budget(heapBytes, 1_000_000 / SCALE, 8_000_000 / SCALE, 32_000);
+                return new Budget(heapBytes, 1_000_000 / SCALE);
               }
             },
             (rule, _, _, _, _, _) ->

@@ -13,8 +13,7 @@ import org.junit.jupiter.api.Test;
 
 /** An owner stops catching up while it counts too many of its obligations as deferred. */
 class FalseMatchTest {
-  private static final Tuning ONE_BIT_AT_ONCE =
-      new Tuning(100, 0, false, 1, Tuning.Choice.NEVER, Tuning.Choice.NEVER, 1_000_000, 64, 300, 0);
+  private static final Tuning ONE_BIT_AT_ONCE = new Tuning(100, 1, 300);
 
   /**
    * The settler takes some steps to load its history, and the fingerprint then meets a stranger.

@@ -9,7 +9,6 @@ import java.util.function.LongConsumer;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
-import obligo.engine.Core;
 import obligo.engine.Tuning;
 import obligo.formats.AddedTypes;
 import obligo.formats.EventBuilder;
@@ -50,7 +49,6 @@ class FieldAfterFailoverTest implements Conditions {
 
   @Test
   void itStillAnswersWithTheField() {
-    cluster.use(Core.NEW);
     cluster.start();
     pay(50);
     change(WITH_FEE);

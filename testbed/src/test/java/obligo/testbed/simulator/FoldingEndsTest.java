@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import obligo.engine.Core;
 import org.junit.jupiter.api.Test;
 
 class FoldingEndsTest {
@@ -13,7 +12,7 @@ class FoldingEndsTest {
   @Test
   void theGapBeforeTheFirstEpochIsNoReasonToFoldAgain() {
     List<Campaign.Failure> failures = new ArrayList<>();
-    new Campaign(Core.NEW, Optional.of(Mode.LATE_START), failures::add).run(115, 1);
+    new Campaign(Optional.of(Mode.LATE_START), failures::add).run(115, 1);
     assertThat(failures).isEmpty();
   }
 }

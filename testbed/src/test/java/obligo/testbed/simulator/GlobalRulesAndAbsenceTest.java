@@ -5,8 +5,8 @@ import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import obligo.backtest.Budget;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
 import org.junit.jupiter.api.Test;
 
 /** One ledger is silent, and the other has all its answers in before the instances begin. */

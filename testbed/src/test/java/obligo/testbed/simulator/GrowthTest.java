@@ -13,7 +13,6 @@ import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.control.Proposal;
-import obligo.engine.Core;
 import obligo.engine.Tuning;
 import obligo.formats.AddedTypes;
 import obligo.formats.EventBuilder;
@@ -86,7 +85,6 @@ class GrowthTest implements Conditions {
   @MethodSource("seeds")
   void everyInstanceGetsItsOneRightVerdict(long seed) {
     random.setSeed(seed);
-    cluster.use(Core.NEW);
     cluster.start();
     trade(random.nextInt(1, 800));
     add(5);

@@ -9,7 +9,6 @@ import java.util.Map;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
-import obligo.engine.Core;
 import obligo.engine.Tuning;
 import obligo.engine.rules.Plans;
 import obligo.language.Amendment;
@@ -26,7 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Each case fails without some guard of the new core: see journal/guards-of-the-new-core.md. */
+/** Each case fails without some guard: see journal/guards-of-the-new-core.md. */
 class GuardsTest {
   private static final int A = 0;
   private static final int B = 1;
@@ -74,12 +73,12 @@ class GuardsTest {
     "SIEGE, 2057"
   })
   void aSeedThatNeedsAGuardKeepsEveryPromise(Mode mode, long seed) {
-    assertThat(Simulation.run(seed, mode, Core.NEW).violations()).isEmpty();
+    assertThat(Simulation.run(seed, mode).violations()).isEmpty();
   }
 
   @Test
   void aNestedRuleIsOnTimeAmongHealthyNodes() {
-    assertThat(Simulation.run(8119272, Mode.HEALTHY, Core.NEW).violations()).isEmpty();
+    assertThat(Simulation.run(8119272, Mode.HEALTHY).violations()).isEmpty();
   }
 
   @ParameterizedTest
@@ -195,10 +194,7 @@ class GuardsTest {
             return durableAgeEpochs;
           }
         };
-    Tuning.Choice never = Tuning.Choice.NEVER;
-    var tuning =
-        new Tuning(
-            100, 100, true, Tuning.ADAPTIVE, never, never, 1_000, 64, /* checkpointEpochs= */ 1, 0);
+    var tuning = new Tuning(100, Tuning.ADAPTIVE, /* checkpointEpochs= */ 1);
     var cluster =
         new VirtualCluster(
             new VirtualCluster.Plan(rules, LAYOUT, tuning, 1, false),
@@ -208,7 +204,6 @@ class GuardsTest {
     if (hasLocalJournals) {
       cluster.useLocalJournals();
     }
-    cluster.use(Core.NEW);
     cluster.start();
     cluster.runFor(2_000);
     return cluster;

@@ -3,17 +3,14 @@ package obligo.testbed.simulator;
 import static java.util.stream.Collectors.joining;
 import static obligo.testbed.simulator.LogHeapTest.copies;
 import static obligo.testbed.simulator.SmallCluster.ACK;
-import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import obligo.engine.Monitor;
-import obligo.golden.KnownBug;
+import obligo.backtest.Budget;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -81,10 +78,6 @@ class HeavyGroupsTest {
   @Test
   void aRuleThatDoesNotFitByItselfIsNamedAndCanBeAbandoned() {
     SmallCluster cluster = withARuleThatDoesNotFit();
-    Monitor hub = cluster.virtual.leader(21).orElseThrow().monitor();
-    if (ON_OLD_CORE) {
-      assertThat(hub.status().costly()).containsKey("large");
-    }
 
     long start = cluster.change(FITTING, "large");
     run(cluster, 200, 1, IntStream.range(0, 21).toArray());
@@ -98,10 +91,6 @@ class HeavyGroupsTest {
     var cluster = new SmallCluster(List.of("a"), copies(16, "lasting", lasting), BUDGET);
     run(cluster, 4_500, 16, 0);
     cluster.idle(20, 0);
-    if (ON_OLD_CORE) {
-      assertThat(cluster.virtual.leader(1).orElseThrow().monitor().status().costly())
-          .containsKey("lasting15");
-    }
 
     long start = cluster.change(copies(15, "lasting", lasting), "lasting15");
     cluster.idle(100, 0);
@@ -142,7 +131,6 @@ class HeavyGroupsTest {
    * instances are judged by the first answer, before their block is found to be too large.
    */
   @Test
-  @KnownBug(value = "H3", core = "old", fails = "expected: 1000 but")
   void aRuleWithTooManyEpochsThatWaitForALaterOneIsJudged() {
     int window = 140_000;
     var cluster =

@@ -8,12 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import obligo.engine.Core;
 import obligo.golden.KnownBug;
-import obligo.golden.NewCoreOnly;
-import obligo.golden.OldCoreOnly;
-import obligo.monitor.Budget;
-import obligo.node.deployment.IngestLimits;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,42 +38,17 @@ class HostileInputTest {
 
   @Test
   @KnownBug(value = "hot keys", fails = "but was: .VERDICTS_ARE_ON_TIME: [^:]*:[^:]*$")
-  void aHotKeyAtHomeOrAtAGroupDelaysNoCanaryOnTheNewCore() {
+  void aHotKeyAtHomeOrAtAGroupDelaysNoCanary() {
     for (Attack attack : List.of(Attack.HOT_KEY_AT_HOME, Attack.HOT_KEY_AT_A_GROUP)) {
-      assertThat(new HostileRun(attack.ordinal()).on(Core.NEW).run().violations()).isEmpty();
+      assertThat(new HostileRun(attack.ordinal()).run().violations()).isEmpty();
     }
   }
 
   @Test
-  @NewCoreOnly
   void norDoNestedWindows() {
     long seed = 2L * Attack.values().length + Attack.NESTED_WINDOWS.ordinal();
 
     assertThat(new HostileRun(seed).run().violations()).isEmpty();
-  }
-
-  @Test
-  @OldCoreOnly("lifting the limits of the old core's Budget")
-  void withNoLimitOnAnEpochOrOnOpenInstancesItFillsTheHeap() {
-    Budget usual = HostileRun.BUDGET;
-    var roomy =
-        new Budget(1L << 50, usual.workAStep(), usual.workAnEpoch(), usual.failuresInFlight());
-    var run = new HostileRun(Attack.ENDLESS_EPOCHS.ordinal(), roomy, IngestLimits.DEFAULT);
-
-    assertThat(run.run().violations()).anyMatch(each -> each.toString().contains(" holds "));
-  }
-
-  @Test
-  @OldCoreOnly("lifting the limits of the old core's Budget")
-  void withNoLimitOnFailuresInFlightTheyDelayTheCanary() {
-    Budget usual = HostileRun.BUDGET;
-    var unpaced =
-        new Budget(usual.heapBytes(), usual.workAStep(), usual.workAnEpoch(), Long.MAX_VALUE);
-    var run = new HostileRun(Attack.FLOOD_OF_FAILURES.ordinal(), unpaced, HostileRun.LIMITS);
-
-    assertThat(run.run().violations())
-        .extracting(Violation::invariant)
-        .contains(Invariant.VERDICTS_ARE_ON_TIME);
   }
 
   /** With this seed the owner learns from a settler's answer that the rule was given up. */
@@ -133,23 +103,6 @@ class HostileInputTest {
   @Test
   void groupsThatTakeTurnsInATinyHeapAreAllJudged() {
     assertThat(Simulation.run(946, Mode.STARVED).violations()).isEmpty();
-  }
-
-  @Test
-  @OldCoreOnly("lifting the limits of the old core's Budget")
-  void withTooLargeABudgetTheAttacksSucceed() {
-    var lavish = new Budget(1L << 50, 10_000_000, 10_000_000, Long.MAX_VALUE);
-
-    assertThat(
-            new HostileRun(Attack.HOT_KEY.ordinal(), lavish, HostileRun.LIMITS).run().violations())
-        .extracting(Violation::invariant)
-        .contains(Invariant.VERDICTS_ARE_ON_TIME);
-    assertThat(
-            new HostileRun(Attack.SILENT_LEDGER.ordinal(), lavish, HostileRun.LIMITS)
-                .run()
-                .violations())
-        .extracting(Violation::invariant)
-        .contains(Invariant.HEAPS_ARE_BOUNDED);
   }
 
   private void assertAttacksFail(Attack... attacks) {

@@ -10,12 +10,9 @@ import java.util.LongSummaryStatistics;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import obligo.golden.KnownBug;
-import obligo.golden.OldCoreOnly;
+import obligo.backtest.Budget;
 import obligo.model.Event;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
-import obligo.monitor.obligation.Matches;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,15 +62,8 @@ class HotKeyAtAHubTest {
   }
 
   @Test
-  @KnownBug(value = "H53", core = "old", fails = "to be between: .0L, 13421772L.")
   void theCountsOfNodesWithLargerHeapsDoNotFillTheHubs() {
     assertThat(growthAmongLargerNodes(HotKeyAtAHubTest::hubBytes)).isBetween(0L, HEAP / 5);
-  }
-
-  @Test
-  @OldCoreOnly("the old router's lists of matches, which it weighs")
-  void countsThatOverflowTheirRoomAreGivenBack() {
-    assertThat(growthAmongLargerNodes(HotKeyAtAHubTest::matchBytes)).isBetween(0L, HEAP / 10);
   }
 
   @Test
@@ -87,7 +77,6 @@ class HotKeyAtAHubTest {
   }
 
   @Test
-  @KnownBug(value = "P48", core = "old", fails = "expected: 200 but")
   void theOldestOfThemAreAnsweredWhileItLasts() {
     SmallCluster cluster = overloadATinyHubFor(50);
 
@@ -188,12 +177,6 @@ class HotKeyAtAHubTest {
 
   private static long hubBytes(SmallCluster cluster) {
     return Scales.bytesReachedFrom(hubOf(cluster));
-  }
-
-  private static long matchBytes(SmallCluster cluster) {
-    return Scales.reachedFrom(hubOf(cluster), Matches.class).stream()
-        .mapToLong(Matches::bytes)
-        .sum();
   }
 
   private static Object hubOf(SmallCluster cluster) {

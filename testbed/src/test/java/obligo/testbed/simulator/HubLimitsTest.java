@@ -10,13 +10,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import obligo.backtest.Budget;
 import obligo.backtest.Capacity;
 import obligo.engine.Tuning;
 import obligo.golden.KnownBug;
-import obligo.golden.NewCoreOnly;
 import obligo.model.Event;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
 
@@ -33,7 +32,6 @@ class HubLimitsTest {
       IntStream.rangeClosed(0, MEMBERS).mapToObj(node -> "n" + node).toList();
 
   @Test
-  @NewCoreOnly
   @KnownBug(value = "no bound", fails = "the hub's bytes")
   void aMembersMatchesForOneBatchKeepToItsHeap() {
     SmallCluster cluster = withAGroup("sum[-100,0](n of ack(k == r.k) at others) >= 0");
@@ -52,7 +50,6 @@ class HubLimitsTest {
   }
 
   @Test
-  @NewCoreOnly
   @KnownBug(value = "no bound", fails = "the hub's bytes")
   void soDoThoseForAnOwnerThatIsPaused() {
     SmallCluster cluster = withAGroup("sum[0,250](n of ack(k == r.k) at others) == 0");
@@ -68,7 +65,6 @@ class HubLimitsTest {
   }
 
   @Test
-  @NewCoreOnly
   @KnownBug(value = "no bound", fails = "the hub's bytes")
   void soDoesTheWindowOfAGlobalSum() {
     var cluster =
@@ -86,13 +82,11 @@ class HubLimitsTest {
   }
 
   @Test
-  @NewCoreOnly
   void aGlobalRuleWithFewMatchesLetsTheJournalsBeTrimmed() {
     assertThatJournalsAreTrimmed(100);
   }
 
   @Test
-  @NewCoreOnly
   @KnownBug(value = "no bound", fails = "the first epoch kept")
   void soDoesOneWhoseMatchesExceedACheckpoint() {
     assertThatJournalsAreTrimmed(500_000);
@@ -105,7 +99,7 @@ class HubLimitsTest {
             "rule r on epoch expect distinct[0,36000](n of ack at b) < 9000000",
             Budget.DEFAULT,
             0,
-            tuning(100, 10));
+            Tuning.DEFAULT.withCheckpointEpochs(10));
     var random = new SplittableRandom(1);
     for (int epoch = 0; epoch < 40; epoch++) {
       cluster.seal(A, List.of());
@@ -118,7 +112,6 @@ class HubLimitsTest {
   }
 
   @Test
-  @NewCoreOnly
   @KnownBug(value = "no bound", fails = "the costly rules")
   void aRuleThatIsCostlyAtAHubIsNamed() {
     SmallCluster cluster = withAGroup("always[0,2] not ack(k == r.k) at others");
@@ -138,7 +131,6 @@ class HubLimitsTest {
   }
 
   @Test
-  @KnownBug(value = "memory and waiting", core = "old", fails = "local verdicts")
   void aSlowHubDelaysNoRuleThatAsksNothingOfIt() {
     SmallCluster cluster =
         withAGroup(
@@ -156,7 +148,6 @@ class HubLimitsTest {
   }
 
   @Test
-  @KnownBug(value = "H57", core = "old", fails = "verdicts at once")
   void theRecentInstancesOfManyRulesThatOneEventBreaksComeInParts() {
     String many = LogHeapTest.copies(300, "many", "on epoch expect always not ack(k != #) at b");
     var cluster = new SmallCluster(NODES, many, Budget.forHeap(2 * HEAP));
@@ -178,15 +169,11 @@ class HubLimitsTest {
    * Saving, committing and serving take 300 of the 500 ms here, so the operator allows no waits.
    */
   @Test
-  @KnownBug(value = "P56", core = "new", fails = "verdicts within 200 ms")
+  @KnownBug(value = "P56", fails = "verdicts within 200 ms")
   void withNoPatienceVerdictsAreOnTimeThoughCommitsAreSlow() {
     var cluster =
         new SmallCluster(
-            GROUP,
-            "rule r on r: req at n0 expect not ack(k == r.k) at others",
-            Budget.DEFAULT,
-            2,
-            tuning(0, 300));
+            GROUP, "rule r on r: req at n0 expect not ack(k == r.k) at others", Budget.DEFAULT, 2);
 
     for (int epoch = 0; epoch < 50; epoch++) {
       long first = 100L * epoch;
@@ -195,21 +182,6 @@ class HubLimitsTest {
           .as("verdicts within 200 ms")
           .isGreaterThanOrEqualTo(100 * epoch);
     }
-  }
-
-  private static Tuning tuning(int patiencePercent, int checkpointEpochs) {
-    Tuning usual = Tuning.DEFAULT;
-    return new Tuning(
-        usual.epochMs(),
-        patiencePercent,
-        usual.relay(),
-        usual.fingerprintBits(),
-        usual.rendezvous(),
-        usual.subformulas(),
-        usual.historyEvents(),
-        usual.lagEpochs(),
-        checkpointEpochs,
-        usual.routerThreads());
   }
 
   /** Only the hub's heap is small. */

@@ -9,11 +9,13 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import obligo.backtest.Budget;
 import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.engine.Tuning;
+import obligo.engine.session.SessionMeter;
 import obligo.golden.KnownBug;
 import obligo.language.Rules;
 import obligo.model.Batch;
@@ -21,9 +23,6 @@ import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
-import obligo.monitor.NodeMonitor;
-import obligo.monitor.metrics.TrafficListener;
 import obligo.protocol.Obligations;
 import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
@@ -93,7 +92,7 @@ class HubRecoveryTest {
 
   /** The members leave the state's past to their journals, and feed its keys from there. */
   @Test
-  @KnownBug(value = "ported tests", core = "new", fails = "to be less than: 38400L")
+  @KnownBug(value = "ported tests", fails = "to be less than: 38400L")
   void soDoesAnAbsenceWhileAStateOutgrowsItsShareOfTheHeap() {
     churn = 200;
     start("always[0,5] not recalled", Tuning.DEFAULT, 40L << 20);
@@ -151,28 +150,12 @@ class HubRecoveryTest {
     run(350);
 
     assertRightThrough(epoch - 610);
-    for (int node = 0; node < NODES; node++) {
-      if (cluster.leader(node).orElseThrow().monitor() instanceof NodeMonitor old) {
-        assertThat(old.pressure().crowdedPeer()).isEmpty();
-      }
-    }
   }
 
   /** With no rendezvous every member must be asked, but only so many copies fit at a time. */
   @Test
   void copiesThatCannotBeAvoidedAreMadeAsThereIsRoom() {
-    var asking =
-        new Tuning(
-            100,
-            100,
-            true,
-            Tuning.ADAPTIVE,
-            Tuning.Choice.NEVER,
-            Tuning.Choice.NEVER,
-            4_000_000,
-            8,
-            300,
-            0);
+    var asking = Tuning.DEFAULT;
     long heapBytes = 140L << 20;
     start("always[0,5] not recall", asking, heapBytes);
     run(50);
@@ -204,7 +187,7 @@ class HubRecoveryTest {
         new Conditions() {
           @Override
           public Budget budget() {
-            return new Budget(heapBytes, 100_000, 800_000, 32_000);
+            return new Budget(heapBytes, 100_000);
           }
 
           @Override
@@ -218,14 +201,8 @@ class HubRecoveryTest {
           }
 
           @Override
-          public TrafficListener listenerOf(Address seat) {
-            return new TrafficListener() {
-              @Override
-              public void bitsSent(Content content, Object subject, long bits) {
-                if (seat.participant() == HUB && content == Content.OBLIGATION) {
-                  copies.incrementAndGet();
-                }
-              }
+          public SessionMeter listenerOf(Address seat) {
+            return new SessionMeter() {
 
               @Override
               public void wroteObligations(Obligations batch, boolean isToAHub, int bytes) {

@@ -1,6 +1,7 @@
 package obligo.testbed.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -9,10 +10,8 @@ import java.util.function.LongConsumer;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
-import obligo.engine.Core;
 import obligo.engine.Tuning;
 import obligo.formats.ByteReader;
-import obligo.formats.ByteWriter;
 import obligo.golden.Golden;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
@@ -25,7 +24,7 @@ import obligo.model.Verdict;
 import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
 
-/** What the new core makes of a checkpoint of the old one, with replicated journals. */
+/** What monitors make of a checkpoint of the old core, with replicated journals. */
 class InheritanceTest {
   private static final String RULES =
       """
@@ -77,7 +76,7 @@ class InheritanceTest {
     assertThat(cluster.journal(TILL).first()).isGreaterThan(2_000);
     assertThat(cluster.journal(BANK).first()).isGreaterThan(2_000);
 
-    restartOnTheNewCore(2);
+    restart(2);
     seal(List.of(), List.of(event("refund", 2)));
     idleUntil(4_100);
     assertThat(verdicts).containsExactly("0/1 " + Verdict.BROKEN);
@@ -99,7 +98,7 @@ class InheritanceTest {
     idleUntil(6_400);
     assertThat(cluster.journal(BANK).first()).isGreaterThan(2_400);
 
-    restartOnTheNewCore(2);
+    restart(2);
     seal(List.of(), List.of(event("refund", 1)));
     idleUntil(6_500);
     assertThat(verdicts).containsExactly("3500/0 " + Verdict.BROKEN);
@@ -149,7 +148,9 @@ class InheritanceTest {
   /** Saves a trace with no monitor, and starts from what the old core had stored after it. */
   private void takeOver(String sample, EpochOffset offset, Runnable trace) {
     var stored =
-        new ByteReader(Golden.of("checkpoint.11").sample(sample, () -> record(offset, trace)));
+        new ByteReader(
+            Golden.of("checkpoint.11")
+                .sample(sample, () -> fail("only the old core could write " + sample)));
     cluster = newCluster(offset);
     next = offset.firstEpoch();
     trace.run();
@@ -158,27 +159,11 @@ class InheritanceTest {
     }
     cluster.partitionOf(TILL).restore(stored.readBytes());
     cluster.control().restore(stored.readBytes());
-    restartOnTheNewCore(1);
+    restart(1);
   }
 
-  private byte[] record(EpochOffset offset, Runnable trace) {
-    cluster = newCluster(offset);
-    cluster.use(Core.OLD);
-    cluster.start();
-    next = offset.firstEpoch();
-    trace.run();
-    var out = new ByteWriter();
-    for (int node : List.of(TILL, BANK)) {
-      out.writeBytes(cluster.journal(node).checkpoint().orElseThrow());
-      out.writeVarint(cluster.journal(node).first());
-    }
-    out.writeBytes(cluster.partitionOf(TILL).copy());
-    out.writeBytes(cluster.control().copy());
-    return out.toByteArray();
-  }
+  private void restart(long term) {
 
-  private void restartOnTheNewCore(long term) {
-    cluster.upgrade();
     for (int participant = 0; participant < layout.participants(); participant++) {
       cluster.lead(new Address(participant, 0), term);
     }

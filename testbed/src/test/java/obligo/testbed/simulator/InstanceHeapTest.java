@@ -3,7 +3,6 @@ package obligo.testbed.simulator;
 import static java.util.stream.Collectors.joining;
 import static obligo.testbed.simulator.SmallCluster.ACK;
 import static obligo.testbed.simulator.SmallCluster.LONGEST_NEAR_WINDOW;
-import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,14 +11,13 @@ import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import obligo.backtest.Budget;
 import obligo.engine.heap.HeapShare;
 import obligo.engine.heap.ProcessHeap;
 import obligo.golden.KnownBug;
-import obligo.golden.NewCoreOnly;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,7 +47,6 @@ class InstanceHeapTest {
     assertFillsAndEmpties(
         cluster,
         "kept",
-        window,
         1_250,
         first ->
             LongStream.range(first, first + 50)
@@ -69,7 +66,7 @@ class InstanceHeapTest {
                         .formatted(n, longest - 99 + n, "not ack(k == r.k, n > 0) at s"))
             .collect(joining("\n"));
     var cluster = new SmallCluster(NODES, rules, Budget.forHeap(HEAP));
-    assertFillsAndEmpties(cluster, "r99", longest, 2_400, first -> events(REQ, 50, i -> first + i));
+    assertFillsAndEmpties(cluster, "r99", 2_400, first -> events(REQ, 50, i -> first + i));
   }
 
   @Test
@@ -122,7 +119,7 @@ class InstanceHeapTest {
             NODES,
             "rule lasting on r: req at all expect always[0,1000] not ack(k == r.k) at here",
             Budget.forHeap(HEAP));
-    cluster.failOver(0, Budget.DEFAULT.drawingOn(process.open()));
+    cluster.failOver(0, Budget.DEFAULT.drawingOn(process));
     cluster.idle(10, 0, 1);
     long empty = weigh(cluster, 0) + weigh(cluster, 1);
     int saved = 0;
@@ -138,7 +135,7 @@ class InstanceHeapTest {
       cluster.tick();
     }
 
-    Budget successor = Budget.DEFAULT.drawingOn(process.open());
+    Budget successor = Budget.DEFAULT.drawingOn(process);
     cluster.failOver(1, successor);
     cluster.idle(20, 0, 1);
     assertThat(weigh(cluster, 0) + weigh(cluster, 1) - empty).isLessThan(MOST_BYTES);
@@ -227,7 +224,6 @@ class InstanceHeapTest {
   }
 
   @Test
-  @NewCoreOnly
   @KnownBug(value = "H81", fails = "Expecting value to be false but was true")
   void soDoesItThoseOfAStateThatWasAdded() {
     var cluster =
@@ -289,15 +285,11 @@ class InstanceHeapTest {
    * epochs.
    */
   private static void assertFillsAndEmpties(
-      SmallCluster cluster,
-      String rule,
-      int window,
-      int most,
-      LongFunction<List<Event>> eventsFrom) {
+      SmallCluster cluster, String rule, int most, LongFunction<List<Event>> eventsFrom) {
     long empty = weigh(cluster, 0);
     int saved = 0;
-    boolean isRefused = ON_OLD_CORE && window <= LONGEST_NEAR_WINDOW;
-    while ((isRefused || saved < 4 * most) && cluster.offer(0, eventsFrom.apply(saved))) {
+
+    while (saved < 4 * most && cluster.offer(0, eventsFrom.apply(saved))) {
       saved += eventsFrom.apply(saved).size();
       cluster.idle(1, 1);
     }
@@ -307,9 +299,6 @@ class InstanceHeapTest {
     cluster.seal(1, events(ACK, saved, i -> i));
     cluster.idle(10, 0, 1);
     assertThat(weigh(cluster, 0) - empty).isLessThanOrEqualTo(MOST_BYTES);
-    if (ON_OLD_CORE) {
-      assertThat(weigh(cluster, 0) - empty).isGreaterThanOrEqualTo(MOST_BYTES / 4);
-    }
 
     cluster.idle(800, 0, 1);
     assertThat(cluster.verdictsOf(rule)).hasSize(saved).containsOnly(Verdict.MET);

@@ -9,11 +9,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import obligo.backtest.Budget;
 import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
-import obligo.engine.Core;
 import obligo.engine.MonitorStatus;
 import obligo.engine.Tuning;
 import obligo.engine.catchup.CatchUpLimits;
@@ -24,7 +24,6 @@ import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
 import obligo.testbed.load.Scales;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -32,7 +31,7 @@ import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** On the new core, instances that do not fit wait in the journal, and other rules stay on time. */
+/** Instances that do not fit wait in the journal, and other rules stay on time. */
 @ParameterizedClass(name = "with the store: {0}, with the usual index: {1}")
 @CsvSource({"false, false", "false, true", "true, false", "true, true"})
 class InstanceRoomTest {
@@ -91,7 +90,7 @@ class InstanceRoomTest {
             LogHeapTest.copies(20, "r", "on r: req at a expect eventually[0,#] ack(k == r.k) at b"),
             Budget.DEFAULT,
             20);
-    small.virtual.upgrade();
+
     small.restartAll();
     small.failOver(0, Budget.forHeap(9_000));
     small.failOver(0, Capacity.ONE_CORE);
@@ -215,7 +214,6 @@ class InstanceRoomTest {
                 verdicts[verdict.ordinal()]++;
               }
             });
-    cluster.use(Core.NEW);
     cluster.start();
     cluster.runFor(1_000);
     return cluster;

@@ -2,7 +2,6 @@ package obligo.testbed.simulator;
 
 import static obligo.testbed.simulator.SmallCluster.ACK;
 import static obligo.testbed.simulator.SmallCluster.LONGEST_NEAR_WINDOW;
-import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,12 +10,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
+import obligo.backtest.Budget;
 import obligo.backtest.Capacity;
 import obligo.model.Event;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
-import obligo.monitor.owner.InstanceEvaluator;
-import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -79,9 +76,6 @@ class LargeTurnTest {
     cluster.idle(50, 0);
     save(events(ACK, held / 2, i -> i));
 
-    for (int ms = 0; ms < 30_000 && keepsTheRoom() && deferredObligations() == 0; ms++) {
-      cluster.virtual.runFor(1);
-    }
     cluster.virtual.leader(1).orElseThrow().stop();
     save(events(ACK, 2 * held, i -> i));
     cluster.idle(50, 0);
@@ -90,9 +84,6 @@ class LargeTurnTest {
     save(List.of(event(ACK, SMALL_KEY, 0)));
     waitWithinTheDeadline(3_000);
 
-    if (keepsTheRoom()) {
-      assertThat(deferredObligations()).as("what b has left unanswered").isPositive();
-    }
     assertThat(cluster.verdictsOf("small")).containsExactly(Verdict.MET);
   }
 
@@ -117,25 +108,14 @@ class LargeTurnTest {
     save(LongStream.range(0, OLDER).mapToObj(i -> event(REQ, FIRST_OLDER_KEY + i, 4)).toList());
   }
 
-  private boolean keepsTheRoom() {
-    return ON_OLD_CORE && isNear;
-  }
-
   private void waitWithinTheDeadline(int epochs) {
     cluster.idle(epochs, isNear ? new int[0] : new int[] {0});
-  }
-
-  private long deferredObligations() {
-    return Scales.reachedFrom(cluster.monitor(0), InstanceEvaluator.class)
-        .getFirst()
-        .deferredObligations();
   }
 
   private int fillTheRoom() {
     for (int held = 0; ; held += 100) {
       long first = held;
-      if ((!keepsTheRoom() && held == 7_500)
-          || !cluster.offer(0, events(REQ, 100, i -> first + i))) {
+      if (held == 7_500 || !cluster.offer(0, events(REQ, 100, i -> first + i))) {
 
         return held;
       }

@@ -22,9 +22,6 @@ import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import obligo.engine.Core;
-import obligo.engine.Tuning;
-import obligo.engine.Tuning.Choice;
 import obligo.golden.KnownBug;
 import obligo.language.Formula;
 import obligo.language.RuleSet;
@@ -50,9 +47,9 @@ class LateMatchesTest {
 
   @ParameterizedTest
   @EnumSource
-  void onlyTheInstanceThatALateEventPrecededIsUndecided(Core core) {
+  void onlyTheInstanceThatALateEventPrecededIsUndecided() {
     for (String place : List.of("b", "all", "here")) {
-      StoringCluster nodes = cluster(core, "eventually[0,1d] capture(id == x.id) at " + place);
+      StoringCluster nodes = cluster("eventually[0,1d] capture(id == x.id) at " + place);
       nodes.idle(20);
       nodes.seal(A, events(AUTH, 1, 2));
       nodes.idle(20);
@@ -68,8 +65,8 @@ class LateMatchesTest {
 
   @ParameterizedTest
   @EnumSource
-  void successorsKnowWhatWasLate(Core core) {
-    StoringCluster nodes = cluster(core, "once[0,500] capture(id == x.id) at b");
+  void successorsKnowWhatWasLate() {
+    StoringCluster nodes = cluster("once[0,500] capture(id == x.id) at b");
     nodes.idle(300);
     nodes.end(B, late(Batch.sealed(nodes.epoch, events(CAPTURE, 1, 3)), 1, 200));
     nodes.idle(400);
@@ -80,28 +77,19 @@ class LateMatchesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "OLD, OLD, x: auth at a",
-    "OLD, NEW, x: auth at a",
-    "NEW, NEW, x: auth at a",
-    "OLD, OLD, start",
-    "OLD, NEW, start",
-    "NEW, NEW, start"
-  })
-  void aSuccessorKnowsThatAStoredMatchWasLateWhileItsNodeIsAway(
-      Core first, Core later, String trigger) {
+  @CsvSource({"x: auth at a", "start"})
+  void aSuccessorKnowsThatAStoredMatchWasLateWhileItsNodeIsAway(String trigger) {
     String rule =
         "rule r%d on %s expect (eventually[15,1d] capture(id == %1$d) at b)"
             + " and eventually[0,1d] leg(id == 1) at c\n";
-    StoringCluster nodes =
-        clusterWith(first, rule.formatted(1, trigger) + rule.formatted(2, trigger));
+    StoringCluster nodes = clusterWith(rule.formatted(1, trigger) + rule.formatted(2, trigger));
     nodes.seal(A, events(AUTH, 1, 2));
     nodes.idle(20);
     nodes.end(B, late(Batch.sealed(nodes.epoch, events(CAPTURE, 1, 3)), 1, 10));
     for (int successors = 0; successors < 2; successors++) {
       nodes.idle(1000);
       IntStream.rangeClosed(A, HUB).forEach(nodes::stop);
-      nodes.cluster.use(later);
+
       IntStream.of(HUB, A, StoringCluster.C).forEach(nodes::restart);
     }
     nodes.seal(StoringCluster.C, events(LEG, 1, 2));
@@ -111,11 +99,10 @@ class LateMatchesTest {
 
   /** The first instance has had b's answer already, and the second has yet to ask. */
   @ParameterizedTest
-  @CsvSource({"OLD, b", "OLD, all", "NEW, b", "NEW, all"})
-  void aLateEventCountsBeforeItsEpochIsSealed(Core core, String place) {
+  @CsvSource({"b", "all"})
+  void aLateEventCountsBeforeItsEpochIsSealed(String place) {
     StoringCluster nodes =
         cluster(
-            core,
             "(once[30,90] capture(id == x.id) at %s) or eventually[0,30] leg() at c"
                 .formatted(place));
     nodes.idle(100);
@@ -139,7 +126,7 @@ class LateMatchesTest {
   @Test
   @KnownBug(value = "late-event", fails = "[BROKEN]")
   void aVerdictThatCameBeforeALateEventHasIt() {
-    StoringCluster nodes = cluster(Core.OLD, "eventually[0,50] capture(id == x.id) at b");
+    StoringCluster nodes = cluster("eventually[0,50] capture(id == x.id) at b");
     nodes.seal(A, events(AUTH, 1, 2));
     nodes.idle(100);
     nodes.end(B, late(Batch.sealed(nodes.epoch, events(CAPTURE, 1, 2)), 1, 80));
@@ -149,25 +136,14 @@ class LateMatchesTest {
 
   /** Only c hears from b. It keeps shares of the group, or is the first node of a chain. */
   @ParameterizedTest
-  @CsvSource(
-      delimiter = ';',
-      value = {
-        "NEW; eventually[50,1d] capture(id == x.id) at all",
-        "OLD; eventually[0,5] (leg(id == x.id) at c and eventually[50,300] capture(id == x.id) at b or auth(id == x.id) at c)"
+  @ValueSource(
+      strings = {
+        " eventually[50,1d] capture(id == x.id) at all",
+        " eventually[0,5] (leg(id == x.id) at c and eventually[50,300] capture(id == x.id) at b or auth(id == x.id) at c)"
       })
-  void aNodeThatPassesOnAMatchSaysThatItWasLate(Core core, String formula) {
+  void aNodeThatPassesOnAMatchSaysThatItWasLate(String formula) {
     var nodes =
         new StoringCluster("rule r on x: auth at a expect " + formula) {
-          @Override
-          Core firstCore() {
-            return core;
-          }
-
-          @Override
-          Tuning tuning() {
-            return new Tuning(
-                100, 100, false, Tuning.ADAPTIVE, Choice.NEVER, Choice.ALWAYS, 1_000, 64, 300, 0);
-          }
 
           @Override
           public int fewNodes() {
@@ -193,7 +169,6 @@ class LateMatchesTest {
   void aStoreKeepsTheLateEventsOfHundredsOfCommits() {
     StoringCluster nodes =
         cluster(
-            Core.NEW,
             "(eventually[0,1d] capture(id == x.id) at b) and eventually[0,1d] leg(id == 1) at c");
     nodes.idle(5);
     nodes.seal(A, events(AUTH, 0, 300));
@@ -214,7 +189,6 @@ class LateMatchesTest {
   void aLateStepLeavesOtherKeysAlone(int epochsToBeStored) {
     StoringCluster nodes =
         cluster(
-            Core.NEW,
             "some[0,1d] c: capture(id == x.id) at b then eventually[0,1d] leg(ref == c.ref) at b");
     nodes.idle(20);
     nodes.seal(A, events(AUTH, 1, 3));
@@ -233,8 +207,7 @@ class LateMatchesTest {
         "every[0,20] c: capture(id == x.id) at b then always[0,20] not"
       })
   void aStepThatIsSavedAfterItsWindowIsNotAbsent(String start) {
-    StoringCluster nodes =
-        cluster(Core.NEW, "once[100,100] (" + start + " leg(ref == c.ref) at b)");
+    StoringCluster nodes = cluster("once[100,100] (" + start + " leg(ref == c.ref) at b)");
     nodes.idle(20);
     nodes.seal(B, events(CAPTURE, 1, 2));
     nodes.idle(60);
@@ -249,7 +222,6 @@ class LateMatchesTest {
   void aStepThatIsLateWithinItsWindowHidesNoMissingOne() {
     StoringCluster nodes =
         cluster(
-            Core.NEW,
             "some[0,5] c: capture(id == x.id) at b then eventually[0,30] leg(ref == c.ref) at b");
     nodes.idle(20);
     nodes.seal(A, events(AUTH, 1, 3));
@@ -262,9 +234,9 @@ class LateMatchesTest {
 
   @ParameterizedTest
   @EnumSource
-  void aBeatThatMovesWithinItsWindowIsNotAbsent(Core core) {
+  void aBeatThatMovesWithinItsWindowIsNotAbsent() {
     for (String start : List.of("historically[5,25]", "once[5,25] not")) {
-      StoringCluster nodes = cluster(core, start + " capture(id == x.id) at b");
+      StoringCluster nodes = cluster(start + " capture(id == x.id) at b");
       for (int i = 0; i < 40; i++) {
         List<Event> beats = new ArrayList<>(events(CAPTURE, 1, i == 25 ? 1 : 2));
         beats.addAll(events(CAPTURE, 1, i == 27 ? 2 : 1));
@@ -278,8 +250,8 @@ class LateMatchesTest {
 
   @ParameterizedTest
   @EnumSource
-  void aFloodOfLateCapturesHidesNoMissingOne(Core core) {
-    StoringCluster nodes = cluster(core, "eventually[0,50] capture(id == x.id) at b");
+  void aFloodOfLateCapturesHidesNoMissingOne() {
+    StoringCluster nodes = cluster("eventually[0,50] capture(id == x.id) at b");
     nodes.idle(20);
     nodes.seal(A, events(AUTH, 0, 2));
     nodes.end(B, late(Batch.sealed(nodes.epoch, events(CAPTURE, 1, 40_001)), 40_000, 10));
@@ -289,9 +261,9 @@ class LateMatchesTest {
 
   @ParameterizedTest
   @EnumSource
-  void aStateIsUnknownFromWhenItsLateChangeHappened(Core core) {
+  void aStateIsUnknownFromWhenItsLateChangeHappened() {
     StoringCluster nodes =
-        cluster(core, "once[20,20] held(id == x.id) at b\nstate held(id) from capture to leg");
+        cluster("once[20,20] held(id == x.id) at b\nstate held(id) from capture to leg");
     nodes.seal(B, events(CAPTURE, 2, 4));
     nodes.idle(50);
     var turns = List.of(events(CAPTURE, 1, 2).getFirst(), events(LEG, 2, 3).getFirst());
@@ -304,12 +276,11 @@ class LateMatchesTest {
   /** A verdict that came before the late event did could not know of it. */
   @ParameterizedTest
   @EnumSource
-  void inRandomCasesAVerdictHasTheEventInItsOwnEpochOrMissesIt(Core core) {
+  void inRandomCasesAVerdictHasTheEventInItsOwnEpochOrMissesIt() {
     int withheld = 0;
     for (int seed = 0; seed < SEEDS; seed++) {
-      boolean isWhole = core == Core.NEW && seed % 2 == 0;
-      withheld +=
-          check(core, seed, isWhole ? RandomCase.ofWholeLanguage(seed, 20) : RandomCase.of(seed));
+      boolean isWhole = seed % 2 == 0;
+      withheld += check(seed, isWhole ? RandomCase.ofWholeLanguage(seed, 20) : RandomCase.of(seed));
     }
     assertThat(withheld).isPositive();
   }
@@ -317,7 +288,7 @@ class LateMatchesTest {
   /** Each key has a few events, and its trigger comes after them all, so none may be missed. */
   @ParameterizedTest
   @EnumSource
-  void ofManyRandomKeysNoneHasAVerdictThatItsSortedEventsLack(Core core) {
+  void ofManyRandomKeysNoneHasAVerdictThatItsSortedEventsLack() {
     List<String> formulas =
         List.of(
             "eventually[5,20] P",
@@ -346,7 +317,6 @@ class LateMatchesTest {
 
     var truth =
         verdictsOfKeys(
-            core,
             rules,
             epoch ->
                 Batch.sealed(
@@ -357,7 +327,6 @@ class LateMatchesTest {
                         .toList()));
     var got =
         verdictsOfKeys(
-            core,
             rules,
             epoch -> {
               var saved = all.stream().filter(it -> it.saved() == epoch).toList();
@@ -377,18 +346,16 @@ class LateMatchesTest {
     got.forEach((each, verdict) -> assertThat(verdict).as("%s", each).isEqualTo(truth.get(each)));
   }
 
-  private static Map<Instance, Verdict> verdictsOfKeys(
-      Core core, RuleSet rules, LongFunction<Batch> atB) {
+  private static Map<Instance, Verdict> verdictsOfKeys(RuleSet rules, LongFunction<Batch> atB) {
     LongFunction<Batch> atA =
         epoch -> Batch.sealed(epoch, events(0, 0, epoch == 60 ? 25L * SEEDS : 0));
     return LateTriggersTest.verdicts(
-        core,
         rules,
         Stream.of(atA, atB).map(node -> LongStream.range(0, 70).mapToObj(node).toList()).toList());
   }
 
   /** Makes one event late. Returns how many verdicts its saved epoch would have made false. */
-  private static int check(Core core, int seed, RandomCase given) {
+  private static int check(int seed, RandomCase given) {
     var random = new Random(31L * seed);
     RuleSet rules = given.compile();
     int node = seed % given.batches().size();
@@ -409,17 +376,15 @@ class LateMatchesTest {
     List<Event> joined = new ArrayList<>(own.get(from).events());
     joined.add(rest.set(0, Event.UNDECLARED));
     var without = replaced(given.batches(), node, to, with(saved, rest, Batch.Marks.NONE));
-    var missing = LateTriggersTest.verdicts(core, rules, without);
+    var missing = LateTriggersTest.verdicts(rules, without);
     var truth =
         LateTriggersTest.verdicts(
-            core,
-            rules,
-            replaced(without, node, from, with(own.get(from), joined, Batch.Marks.NONE)));
-    var asSaved = LateTriggersTest.verdicts(core, rules, given.batches());
+            rules, replaced(without, node, from, with(own.get(from), joined, Batch.Marks.NONE)));
+    var asSaved = LateTriggersTest.verdicts(rules, given.batches());
 
     Batch marked = late(saved, 1, saved.epoch() - own.get(from).epoch());
     Map<Instance, Verdict> got =
-        LateTriggersTest.verdicts(core, rules, replaced(given.batches(), node, to, marked));
+        LateTriggersTest.verdicts(rules, replaced(given.batches(), node, to, marked));
     int withheld = 0;
     for (Instance each : asSaved.keySet()) {
       if (rules
@@ -455,17 +420,12 @@ class LateMatchesTest {
     return copy;
   }
 
-  static StoringCluster cluster(Core core, String formula) {
-    return clusterWith(core, "rule r on x: auth at a expect " + formula);
+  static StoringCluster cluster(String formula) {
+    return clusterWith("rule r on x: auth at a expect " + formula);
   }
 
-  private static StoringCluster clusterWith(Core core, String rules) {
-    return new StoringCluster(rules) {
-      @Override
-      Core firstCore() {
-        return core;
-      }
-    };
+  private static StoringCluster clusterWith(String rules) {
+    return new StoringCluster(rules) {};
   }
 
   /** Its first events happened so many epochs before it. */

@@ -19,7 +19,6 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import obligo.backtest.Backtest;
-import obligo.engine.Core;
 import obligo.engine.late.LateTriggers;
 import obligo.golden.KnownBug;
 import obligo.language.RuleSet;
@@ -49,7 +48,7 @@ class LateTriggersTest {
 
   @ParameterizedTest
   @EnumSource
-  void inRandomCases(Core core) {
+  void inRandomCases() {
     long changed = 0;
     for (int seed = 0; seed < SEEDS; seed++) {
       RandomCase given = RandomCase.ofAnyKind(seed);
@@ -58,14 +57,14 @@ class LateTriggersTest {
           given.batches().stream()
               .map(all -> all.stream().map(it -> withLate(it, random.nextInt(3))).toList())
               .toList();
-      changed += compare("seed " + seed, core, given.compile(), marked);
+      changed += compare("seed " + seed, given.compile(), marked);
     }
     assertThat(changed).isPositive();
   }
 
   @ParameterizedTest
   @EnumSource
-  void inAnEpochOfManySlices(Core core) {
+  void inAnEpochOfManySlices() {
     RuleSet rules =
         Rules.compile(
             """
@@ -80,7 +79,7 @@ class LateTriggersTest {
             .mapToObj(n -> new Event(0, new long[] {n}, Event.NO_TEXTS))
             .toList();
     var batches = List.of(List.of(withLate(Batch.sealed(0, sales), 20_000)));
-    assertThat(compare("one epoch", core, rules, batches)).isEqualTo(20_000);
+    assertThat(compare("one epoch", rules, batches)).isEqualTo(20_000);
   }
 
   @ParameterizedTest
@@ -99,9 +98,8 @@ class LateTriggersTest {
 
   @ParameterizedTest
   @EnumSource
-  void itsWindowsCountFromItsOwnEpochAcrossFailovers(Core core) {
-    StoringCluster nodes =
-        LateMatchesTest.cluster(core, "eventually[0,4000] capture(id == x.id) at b");
+  void itsWindowsCountFromItsOwnEpochAcrossFailovers() {
+    StoringCluster nodes = LateMatchesTest.cluster("eventually[0,4000] capture(id == x.id) at b");
     IntStream.rangeClosed(A, C).forEach(node -> nodes.cluster.journal(node).retain(100));
     nodes.seal(B, events(CAPTURE, 1, 2));
     nodes.seal(B, events(CAPTURE, 2, 3));
@@ -120,9 +118,8 @@ class LateTriggersTest {
 
   @ParameterizedTest
   @EnumSource
-  void journalsKeepItsOwnEpochForASuccessor(Core core) {
-    StoringCluster nodes =
-        LateMatchesTest.cluster(core, "eventually[0,700] capture(id == x.id) at b");
+  void journalsKeepItsOwnEpochForASuccessor() {
+    StoringCluster nodes = LateMatchesTest.cluster("eventually[0,700] capture(id == x.id) at b");
     IntStream.rangeClosed(A, C).forEach(node -> nodes.cluster.journal(node).retain(100));
     nodes.idle(100);
     for (int id = 1; id <= 200; id++) {
@@ -138,8 +135,7 @@ class LateTriggersTest {
   @Test
   @KnownBug(value = "late-trigger-undecided", fails = "[UNDECIDED]")
   void itCountsItselfInItsOwnEpoch() {
-    StoringCluster nodes =
-        LateMatchesTest.cluster(Core.NEW, "count[-10,0](auth(id == x.id) at a) <= 1");
+    StoringCluster nodes = LateMatchesTest.cluster("count[-10,0](auth(id == x.id) at a) <= 1");
     nodes.cluster.journal(A).retain(100);
     nodes.idle(50);
     nodes.end(A, LateMatchesTest.late(Batch.sealed(50, events(AUTH, 1, 2)), 1, 30));
@@ -160,10 +156,10 @@ class LateTriggersTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"OLD, b", "OLD, all", "NEW, b", "NEW, all"})
-  void aChangeOfOtherRulesLeavesItsInstancesAlone(Core core, String place) {
+  @CsvSource({"b", "all"})
+  void aChangeOfOtherRulesLeavesItsInstancesAlone(String place) {
     String formula = "eventually[0,900] capture(id == x.id) at " + place;
-    StoringCluster nodes = LateMatchesTest.cluster(core, formula);
+    StoringCluster nodes = LateMatchesTest.cluster(formula);
     IntStream.rangeClosed(A, C).forEach(node -> nodes.cluster.journal(node).retain(300));
     nodes.idle(9);
     nodes.seal(B, events(CAPTURE, 1, 2));
@@ -193,7 +189,6 @@ class LateTriggersTest {
     assertThat(nodes.verdicts).containsExactly(BROKEN);
   }
 
-  /** Only the new core takes conditions. */
   private static List<Verdict> ofALateSale(String formula) {
     RuleSet rules =
         Rules.compile(
@@ -203,18 +198,18 @@ class LateTriggersTest {
     var events =
         List.of(new Event(0, fields, Event.NO_TEXTS), new Event(1, fields, Event.NO_TEXTS));
     var batches = List.of(List.of(withLate(Batch.sealed(0, events), 1)));
-    return List.copyOf(verdicts(Core.NEW, rules, batches).values());
+    return List.copyOf(verdicts(rules, batches).values());
   }
 
   /** Returns how many verdicts the marks have changed. */
-  private static long compare(String name, Core core, RuleSet rules, List<List<Batch>> marked) {
+  private static long compare(String name, RuleSet rules, List<List<Batch>> marked) {
     List<List<Batch>> plain =
         marked.stream().map(all -> all.stream().map(it -> withLate(it, 0)).toList()).toList();
-    Map<Instance, Verdict> onTime = verdicts(core, rules, plain);
+    Map<Instance, Verdict> onTime = verdicts(rules, plain);
     Map<Instance, Verdict> wanted = new HashMap<>(onTime);
     wanted.replaceAll(
         (instance, usual) -> needsALateEpoch(instance, rules, marked) ? Verdict.UNDECIDED : usual);
-    assertThat(verdicts(core, rules, marked)).as(name).isEqualTo(wanted);
+    assertThat(verdicts(rules, marked)).as(name).isEqualTo(wanted);
     return wanted.keySet().stream().filter(it -> wanted.get(it) != onTime.get(it)).count();
   }
 
@@ -232,10 +227,9 @@ class LateTriggersTest {
             .anyMatch(Truth.UNKNOWN::equals);
   }
 
-  static Map<Instance, Verdict> verdicts(Core core, RuleSet rules, List<List<Batch>> batches) {
+  static Map<Instance, Verdict> verdicts(RuleSet rules, List<List<Batch>> batches) {
     Map<Instance, Verdict> got = new HashMap<>();
     Backtest.run(
-        core,
         rules,
         new EpochOffset(0, /* hasPast= */ false),
         batches.stream().map(List::iterator).toList(),

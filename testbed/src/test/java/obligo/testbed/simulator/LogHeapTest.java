@@ -10,10 +10,10 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
+import obligo.backtest.Budget;
 import obligo.engine.heap.HeapShare;
 import obligo.model.Event;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
 import obligo.testbed.load.Scales;
 import obligo.verdicts.VerdictStateMachine;
 import org.junit.jupiter.api.Test;
@@ -73,9 +73,6 @@ class LogHeapTest {
     assertThat(cluster.monitor(0).logIsFull()).isFalse();
     assertThat(cluster.verdictsOf("prompt")).hasSize(10 * epochs).containsOnly(Verdict.MET);
     assertThat(cluster.verdictsOf("slow")).hasSize(10 * (int) Math.min(start, epochs));
-    if (SmallCluster.ON_OLD_CORE) {
-      assertThat(start).as("the log had stopped before its ledger").isLessThan(epochs);
-    }
   }
 
   @Test
@@ -174,7 +171,7 @@ class LogHeapTest {
       }
       cluster.tick();
     }
-    assertThat(hubBytes(cluster) - empty).isLessThan(HeapShare.RENDEZVOUS.of(HEAP) + (3 << 20));
+    assertThat(hubBytes(cluster) - empty).isLessThan(HEAP / 100 * 6 + (3 << 20));
 
     cluster.idle(50, 0, 1, 2, 3);
     assertThat(cluster.verdictsOf("seen"))

@@ -8,10 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import obligo.golden.KnownBug;
+import obligo.backtest.Budget;
 import obligo.model.Event;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -113,7 +112,6 @@ class MatchesDuringAnAbsenceTest {
   }
 
   @Test
-  @KnownBug(value = "P47", core = "old", fails = "actual: .. to contain exactly")
   void soDoTheyIfTheirWindowIsShort() {
     assertThatSmallOnesLeaveRoom(800, 500);
   }

@@ -1,7 +1,5 @@
 package obligo.testbed.simulator;
 
-import static obligo.testbed.simulator.SmallCluster.LONGEST_NEAR_WINDOW;
-import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -9,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import obligo.backtest.Budget;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
@@ -19,8 +18,6 @@ import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
-import obligo.monitor.NodeMonitor;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,16 +40,14 @@ class ObligationRoomTest {
   /** A thin flow goes through the hub, and a heavy one goes straight to its settler. */
   @ParameterizedTest
   @CsvSource({"4, 1, 600", "4, 8, 600", "10, 1, 600", "4, 1, 700", "4, 8, 700", "10, 1, 700"})
-  void theOwnersAreRefusedOrTakeTurnsBeforeASettlerOrAHubIsFull(
-      int requestsAnEpoch, int hubs, int deadline) {
+  void neitherASettlerNorAHubIsFilled(int requestsAnEpoch, int hubs, int deadline) {
     VirtualCluster cluster = start(hubs, deadline);
-    long refused = 0;
+
     for (int epoch = 0; epoch < BUSY_EPOCHS + deadline + 50; epoch++) {
       cluster.save(SETTLER, Batch.sealed(epoch, List.of()));
-      assertThat(offer(cluster, QUIET, epoch, 1, 1)).as("the quiet node is not refused").isTrue();
+      seal(cluster, QUIET, epoch, 1, 1);
       for (int node = QUIET + 1; node < NODES; node++) {
-        refused +=
-            offer(cluster, node, epoch, 0, epoch < BUSY_EPOCHS ? requestsAnEpoch : 0) ? 0 : 1;
+        seal(cluster, node, epoch, 0, epoch < BUSY_EPOCHS ? requestsAnEpoch : 0);
       }
       cluster.runFor(Ledger.EPOCH_MS);
       if (epoch == BUSY_EPOCHS) {
@@ -63,15 +58,10 @@ class ObligationRoomTest {
     }
     cluster.runFor(10_000);
 
-    if (ON_OLD_CORE && deadline <= LONGEST_NEAR_WINDOW) {
-      assertThat(refused).isPositive();
-    }
     assertThat(verdicts).hasSize((int) saved).containsOnly(Verdict.MET);
-    assertThat(offer(cluster, QUIET + 1, BUSY_EPOCHS + deadline + 50, 0, 1)).isTrue();
   }
 
-  /** A ledger that is refused seals the epoch empty. */
-  private boolean offer(VirtualCluster cluster, int node, long epoch, int type, int count) {
+  private void seal(VirtualCluster cluster, int node, long epoch, int type, int count) {
     long first = saved;
     Batch batch =
         Batch.sealed(
@@ -79,12 +69,8 @@ class ObligationRoomTest {
             LongStream.range(first, first + count)
                 .mapToObj(key -> new Event(type, new long[] {key}, Event.NO_TEXTS))
                 .toList());
-    boolean hasRoom =
-        !(cluster.leader(node).orElseThrow().monitor() instanceof NodeMonitor old)
-            || (old.pressure().hasRoomForInstances(batch) && old.pressure().hasRoomAtPeers(batch));
-    cluster.save(node, hasRoom ? batch : Batch.sealed(epoch, List.of()));
-    saved += hasRoom ? count : 0;
-    return hasRoom;
+    cluster.save(node, batch);
+    saved += count;
   }
 
   private static long weigh(VirtualCluster cluster, int participant) {

@@ -9,15 +9,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntFunction;
-import obligo.backtest.VirtualCluster;
-import obligo.engine.Tuning;
 import obligo.golden.KnownBug;
-import obligo.golden.OldCoreOnly;
 import obligo.language.Rulebook;
 import obligo.model.Event;
 import obligo.model.Verdict;
-import obligo.monitor.NodeMonitor;
-import obligo.monitor.plan.Plans;
 import obligo.verdicts.pending.PendingInstances;
 import org.junit.jupiter.api.Test;
 
@@ -29,26 +24,11 @@ class OldVersionsTest {
   private static final int RULES = 2_000;
   private static final int CHANGES = 10;
 
-  private static final Tuning SUBFORMULAS_TRAVEL =
-      new Tuning(
-          100,
-          100,
-          true,
-          Tuning.ADAPTIVE,
-          Tuning.Choice.WHEN_CHEAPER,
-          Tuning.Choice.ALWAYS,
-          4_000_000,
-          64,
-          300,
-          0);
-
   enum Case {
     ONE_RULE_CHANGES,
     ALL_RULES_CHANGE,
     ABSENCE,
-    OPEN_INSTANCE,
-    EXPLAIN,
-    CONSTANTS
+    OPEN_INSTANCE
   }
 
   @Test
@@ -67,18 +47,6 @@ class OldVersionsTest {
   }
 
   @Test
-  @OldCoreOnly("subformulas that travel")
-  void noMonitorCompilesAPlanToExplainAnInstance() throws Exception {
-    runAlone(Case.EXPLAIN);
-  }
-
-  @Test
-  @OldCoreOnly("coding answers by a plan's constants")
-  void norForTheConstantsThatAnAnswerIsCodedBy() throws Exception {
-    runAlone(Case.CONSTANTS);
-  }
-
-  @Test
   @KnownBug(value = "H63", fails = "bytes for each rule and version")
   void rulesThatWereChangedAreNotKeptForEver() throws Exception {
     runAlone(Case.ALL_RULES_CHANGE);
@@ -90,22 +58,7 @@ class OldVersionsTest {
       case ALL_RULES_CHANGE -> assertLittleIsKept(version -> rules(version, version));
       case ABSENCE -> catchUp();
       case OPEN_INSTANCE -> keepAnInstanceOpen();
-      case EXPLAIN -> askWhatTravelled();
-      case CONSTANTS -> askForConstants();
     }
-  }
-
-  private static void askForConstants() {
-    var cluster = new RestorableCluster(rules(1, 0));
-    change(cluster, version -> rules(version, 0));
-    var plans = new Plans(cluster.virtual.rulebook(0));
-    var _ = plans.constantsOf(1);
-    var _ = liveBytes();
-
-    var _ = plans.constantsOf(1);
-
-    assertThat(plans.versionIfAtHand(1) == null).as("the plan is still gone").isTrue();
-    assertThat(plans.constantsOf(2)).as("equal ones are kept once").isSameAs(plans.constantsOf(1));
   }
 
   private static void keepAnInstanceOpen() {
@@ -122,23 +75,8 @@ class OldVersionsTest {
     assertThat(first.get()).isSameAs(pending.triggersAt(0));
   }
 
-  private static void askWhatTravelled() {
-    String travels =
-        "rule kept on s: sale at tills expect eventually[0,2] (paid(id == s.id) at bank"
-            + " and not refund(id == s.id) at bank)\n";
-    var cluster = new RestorableCluster(travels + rules(1, 0), SUBFORMULAS_TRAVEL);
-    cluster.trade(10);
-    var till = (NodeMonitor) cluster.virtual.leader(0).orElseThrow().monitor();
-    assertThat(till.subformulasSent(5, 0).orElseThrow().size()).isPositive();
-    change(cluster, version -> travels + rules(version, 0));
-
-    var _ = liveBytes();
-
-    assertThat(till.subformulasSent(5, 0).isPresent()).isFalse();
-  }
-
   private static void assertLittleIsKept(IntFunction<String> rulesOfVersion) {
-    var cluster = new RestorableCluster(rulesOfVersion.apply(1), SUBFORMULAS_TRAVEL);
+    var cluster = new RestorableCluster(rulesOfVersion.apply(1));
     change(cluster, rulesOfVersion);
     long before = liveBytes();
     change(cluster, rulesOfVersion);
@@ -149,7 +87,7 @@ class OldVersionsTest {
   }
 
   private static void catchUp() {
-    var cluster = new RestorableCluster(rules(1, 0), SUBFORMULAS_TRAVEL);
+    var cluster = new RestorableCluster(rules(1, 0));
     cluster.trade(10);
     cluster.rest();
     cluster.virtual.leader(1).orElseThrow().stop();
@@ -201,7 +139,6 @@ class OldVersionsTest {
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-ea",
-                "-Dobligo.core=" + VirtualCluster.USUAL_CORE,
                 "-Xmx512m",
                 "-XX:+UseSerialGC",
                 "-XX:MarkSweepDeadRatio=0",

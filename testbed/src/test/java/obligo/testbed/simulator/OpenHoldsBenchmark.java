@@ -17,11 +17,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
+import obligo.backtest.Budget;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualMonitor;
 import obligo.backtest.VirtualTime;
-import obligo.engine.Core;
 import obligo.engine.Tuning;
 import obligo.engine.store.Changes;
 import obligo.engine.store.MemoryStateStore;
@@ -34,7 +34,6 @@ import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
 import obligo.storage.state.CommitId;
 import obligo.storage.state.StoreFolder;
 import obligo.transport.Address;
@@ -43,9 +42,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Opens holds of 30 days, with random UUIDs, at one owner and one settler of the new core, each on
- * RocksDB, and checks every verdict. They and their log share this thread, in virtual time. It runs
- * only when named, with {@code -Dtest=OpenHoldsBenchmark}, and takes {@code -Dholds} and {@code
+ * Opens holds of 30 days, with random UUIDs, at one owner and one settler, each on RocksDB, and
+ * checks every verdict. They and their log share this thread, in virtual time. It runs only when
+ * named, with {@code -Dtest=OpenHoldsBenchmark}, and takes {@code -Dholds} and {@code
  * -Dholds.anEpoch}.
  */
 class OpenHoldsBenchmark {
@@ -76,7 +75,6 @@ class OpenHoldsBenchmark {
 
   @Test
   void run() throws IOException {
-    cluster.use(Core.NEW);
     cluster.start();
     measure("warming up", PROBE_EPOCHS * 1000, this::sendStrangers);
     measure("captures of no hold, none open", PROBE_EPOCHS * 1000, this::sendStrangers);

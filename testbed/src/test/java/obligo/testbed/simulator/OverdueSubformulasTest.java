@@ -1,23 +1,21 @@
 package obligo.testbed.simulator;
 
-import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import obligo.backtest.Budget;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.engine.Monitor;
 import obligo.engine.Tuning;
-import obligo.engine.Tuning.Choice;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
-import obligo.monitor.Budget;
 import org.junit.jupiter.api.Test;
 
 /** A settler that has next to no time for a hot key's subformulas, so that they pile up. */
@@ -43,9 +41,6 @@ class OverdueSubformulasTest {
     workOf(60);
     long late = workOf(10);
 
-    if (ON_OLD_CORE) {
-      assertThat(owner.status().openInstances()).isGreaterThan(60L * EVENTS_AN_EPOCH);
-    }
     assertThat(late).isLessThan(early * 3 / 2);
   }
 
@@ -66,9 +61,7 @@ class OverdueSubformulasTest {
   }
 
   private static VirtualCluster start() {
-    var tuning =
-        new Tuning(
-            100, 100, false, Tuning.ADAPTIVE, Choice.NEVER, Choice.ALWAYS, 1_000_000, 64, 300, 0);
+    var tuning = Tuning.DEFAULT;
     var rules = Rules.compile(RULES, new Topology(List.of("asker", "busy"), Map.of()));
     var plan = new VirtualCluster.Plan(rules, new Layout(List.of(0, 0), 1), tuning, 0, false);
     var conditions =
@@ -76,8 +69,7 @@ class OverdueSubformulasTest {
           @Override
           public Budget budget() {
             Budget usual = Budget.DEFAULT;
-            return new Budget(
-                usual.heapBytes(), usual.workAStep(), 10_000, usual.failuresInFlight());
+            return new Budget(usual.heapBytes(), usual.workAStep());
           }
         };
     var started = new VirtualCluster(plan, new VirtualTime(), conditions, (_, _, _, _, _, _) -> {});

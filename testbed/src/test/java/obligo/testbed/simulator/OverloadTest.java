@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.LongStream;
+import obligo.backtest.Budget;
 import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
@@ -17,7 +18,6 @@ import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
-import obligo.monitor.Budget;
 import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
 
@@ -81,7 +81,7 @@ class OverloadTest {
               // The processors are very slow, so a step must take few events.
               @Override
               public Budget budget() {
-                return new Budget(3L << 30, 10_000, 80_000, 32_000);
+                return new Budget(3L << 30, 10_000);
               }
             },
             (_, node, epoch, _, _, _) -> {

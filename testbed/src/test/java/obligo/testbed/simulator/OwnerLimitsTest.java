@@ -5,20 +5,16 @@ import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import obligo.backtest.Budget;
 import obligo.backtest.Capacity;
-import obligo.engine.heap.HeapShare;
 import obligo.golden.KnownBug;
-import obligo.golden.NewCoreOnly;
-import obligo.golden.OldCoreOnly;
 import obligo.model.Event;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +27,6 @@ class OwnerLimitsTest {
   private static final int HEAP = 1 << 20;
 
   @Test
-  @NewCoreOnly
   @KnownBug(value = "H89", fails = "the owner's bytes")
   void anInstanceWithManyStepsKeepsToItsHeap() {
     SmallCluster cluster =
@@ -47,73 +42,12 @@ class OwnerLimitsTest {
     assertThat(ownersBytes(cluster)).as("the owner's bytes").isLessThan(HEAP);
   }
 
-  /** Every second epoch waits for a req. */
   @Test
-  @OldCoreOnly("slices")
-  @KnownBug(value = "H3", fails = "the owner's bytes")
-  void soDoesOneWithNestedLongWindows() {
-    int heap = HEAP / 4;
-    var cluster =
-        new SmallCluster(
-            List.of("a"),
-            """
-            rule r on r: req at a
-              expect always[0,90000] (ack at a implies eventually[0,90000] req(k == 7) at a)
-            """,
-            Budget.forHeap(heap));
-
-    cluster.seal(A, events(REQ, 1, _ -> 1));
-    for (int epoch = 0; epoch < 24_000; epoch++) {
-      cluster.seal(A, events(ACK, epoch % 2, _ -> 0));
-    }
-    cluster.idle(30);
-
-    assertThat(cluster.pressure(A).openBytes())
-        .as("the owner's bytes")
-        .isLessThan(2 * HeapShare.INSTANCES.of(heap));
-  }
-
-  /** Its other events make a successor slow to open its epochs, so fewer share an obligation. */
-  @Test
-  @OldCoreOnly("shared obligations")
-  @KnownBug(value = "H52", fails = "the successor's bytes")
-  void aSuccessorNeedsLittleMoreThanItsPredecessor() {
-    var cluster =
-        new SmallCluster(
-            NODES,
-            """
-            rule hot on r: req at a
-              expect historically[0,100] nodes(ack(k == r.k) at others) >= 2
-                and eventually[0,9000] ack(k == r.k) at here
-            """,
-            Budget.DEFAULT);
-    int keys = 20;
-    for (int epoch = 0; epoch < 360; epoch++) {
-      var own = new ArrayList<>(events(REQ, keys, i -> i));
-      own.addAll(events(ACK, 1_000, _ -> -1));
-      cluster.seal(A, epoch < 110 ? List.of() : own);
-      cluster.seal(B, events(ACK, keys, i -> i));
-      cluster.seal(C, events(ACK, keys, i -> i));
-      cluster.tick();
-    }
-    long before = cluster.pressure(A).openBytes();
-
-    cluster.failOver(A, Capacity.ONE_CORE);
-    cluster.idle(100, A, B, C);
-
-    assertThat(cluster.pressure(A).openBytes())
-        .as("the successor's bytes")
-        .isLessThan(before / 4 * 5);
-  }
-
-  @Test
-  @NewCoreOnly
   void oneSumOfABusyKeysPastIsOnTime() {
     assertThatSumsAreOnTime(1);
   }
 
   @Test
-  @NewCoreOnly
   @KnownBug(value = "H120", fails = "verdicts. expected: 100")
   void soAreAHundredOfTheSameKey() {
     assertThatSumsAreOnTime(100);
@@ -163,29 +97,6 @@ class OwnerLimitsTest {
 
     assertThat(cluster.verdictsOf("wordy")).hasSize(30).containsOnly(Verdict.BROKEN);
     assertThat(cluster.verdictsOf("cheap")).containsExactly(Verdict.MET);
-  }
-
-  /** Twice as many would not fit in the checkpoint. */
-  @Test
-  @OldCoreOnly("its checkpoints")
-  void aSwitchOfCoresWithALargeCheckpointKeepsToTheHeap() {
-    int heap = 4 * HEAP;
-    String rule = "on r: req at a expect eventually[0,1d] ack(k == r.k, n > #) at b";
-    var cluster = new SmallCluster(NODES, LogHeapTest.copies(20, "r", rule), Budget.forHeap(heap));
-    for (int epoch = 0; epoch < 100; epoch++) {
-      cluster.seal(A, events(REQ, 1, _ -> cluster.nextEpoch(A)));
-      cluster.idle(1, B, C);
-    }
-    cluster.idle(1_500, A, B, C);
-    assertThat(cluster.virtual.journal(A).first()).isGreaterThan(100);
-
-    cluster.virtual.upgrade();
-    cluster.restartAll();
-
-    for (int ms = 0; ms < 30; ms++) {
-      cluster.virtual.runFor(ms);
-      assertThat(ownersBytes(cluster)).isLessThan(heap / 2);
-    }
   }
 
   private static Event hugeNote(SplittableRandom random) {

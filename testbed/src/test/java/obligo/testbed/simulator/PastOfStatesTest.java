@@ -1,20 +1,16 @@
 package obligo.testbed.simulator;
 
 import static obligo.testbed.simulator.SmallCluster.ACK;
-import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import obligo.engine.heap.HeapShare;
+import obligo.backtest.Budget;
 import obligo.golden.KnownBug;
-import obligo.golden.NewCoreOnly;
-import obligo.golden.OldCoreOnly;
 import obligo.model.Event;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,10 +62,6 @@ class PastOfStatesTest {
         cluster.failOver(BUSY, Budget.forHeap(HEAP));
       }
       cluster.tick();
-      if (ON_OLD_CORE) {
-        assertThat(cluster.pressure(BUSY).stateBytes())
-            .isLessThanOrEqualTo(HeapShare.STATES.of(HEAP) + HEAP / 20);
-      }
       if (epoch % 100 == 0) {
         assertThat(Scales.bytesReachedFrom(cluster.monitor(BUSY))).isLessThan(HEAP / 2);
       }
@@ -94,9 +86,6 @@ class PastOfStatesTest {
     cluster.idle(10, ASKER, BUSY);
     cluster.seal(BUSY, events(2, 30_000, i -> -1 - i));
     cluster.idle(10, ASKER, BUSY);
-    if (ON_OLD_CORE && window == SmallCluster.LONGEST_NEAR_WINDOW) {
-      assertThat(cluster.pressure(BUSY).full()).isTrue();
-    }
 
     for (int epoch = 0; epoch < 200; epoch++) {
       assertThat(cluster.offer(BUSY, changes(epoch, 110))).as("epoch %d", epoch).isTrue();
@@ -111,7 +100,7 @@ class PastOfStatesTest {
   void aReplayDoesNotBringBackAllThePastThatDidNotFit() {
     int keys = 600;
     var cluster = start("rule was on r: req at asker expect once[1000,1000] on(k == r.k) at busy");
-    cluster.failOver(ASKER, Budget.DEFAULT.alone());
+    cluster.failOver(ASKER, Budget.DEFAULT);
     long empty = Scales.bytesReachedFrom(cluster.monitor(BUSY));
 
     for (int epoch = 0; epoch < EPOCHS + 50; epoch++) {
@@ -141,24 +130,8 @@ class PastOfStatesTest {
     assertThat(cluster.virtual.journal(BUSY).epochsRead()).isLessThan(10L * EPOCHS);
   }
 
-  @Test
-  @OldCoreOnly("charges for states")
-  void keysAndTheirSnapshotTakeNoMoreThanTheyAreCharged() {
-    var cluster = start("rule was on r: req at asker expect once[300,300] on(k == r.k) at busy");
-    long empty = Scales.bytesReachedFrom(cluster.monitor(BUSY));
-
-    for (int epoch = 0; epoch < EPOCHS; epoch++) {
-      cluster.seal(BUSY, changes(epoch, 110));
-      cluster.idle(1, ASKER);
-    }
-
-    assertThat(Scales.bytesReachedFrom(cluster.monitor(BUSY)) - empty)
-        .isLessThan(cluster.pressure(BUSY).stateBytes());
-  }
-
   /** The asker's stored instances ask about one key of every hundredth epoch. */
   @Test
-  @NewCoreOnly
   void thePastThatStoredInstancesReadIsLeftToTheJournalWhileTheirOwnerIsAway() {
     var cluster =
         start("rule soon on r: req at asker expect eventually[0,864000] on(k == r.k) at busy");

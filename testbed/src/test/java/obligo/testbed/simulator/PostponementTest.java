@@ -1,7 +1,6 @@
 package obligo.testbed.simulator;
 
 import static obligo.testbed.simulator.SmallCluster.ACK;
-import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,10 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import obligo.backtest.Budget;
 import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -120,9 +119,6 @@ class PostponementTest {
 
     cluster.virtual.save(A, new Batch(EPOCHS, 0, List.of(), Batch.End.MORE, EPOCHS, false, true));
     cluster.idle(100, B);
-    if (ON_OLD_CORE) {
-      assertThat(cluster.monitor(A).status().progressedThrough()).isLessThan(EPOCHS - 1);
-    }
     cluster.seal(B, events(ACK, RATE * EPOCHS, i -> i));
     cluster.idle(1_500, B);
 
@@ -163,9 +159,6 @@ class PostponementTest {
     request(cluster);
     cluster.seal(A, events(ACK, 1, _ -> last));
     cluster.idle(20, B);
-    if (ON_OLD_CORE) {
-      assertThat(cluster.verdictsOf("long")).isEmpty();
-    }
 
     cluster.seal(B, events(ACK, 1, _ -> 0));
     cluster.idle(200, B);
@@ -269,9 +262,6 @@ class PostponementTest {
     for (int epoch = 0; epoch < EPOCHS; epoch++) {
       request(cluster);
       cluster.idle(1, B);
-    }
-    if (ON_OLD_CORE) {
-      assertThat(cluster.monitor(A).postponesInstances()).isTrue();
     }
     return cluster;
   }

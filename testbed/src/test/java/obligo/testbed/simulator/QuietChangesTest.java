@@ -8,7 +8,6 @@ import java.util.function.LongConsumer;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
-import obligo.engine.Core;
 import obligo.engine.Tuning;
 import obligo.language.Amendment;
 import obligo.language.RuleFile;
@@ -20,17 +19,14 @@ import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** Changes of the rules in a cluster that has no events and no faults. */
 class QuietChangesTest implements Conditions {
   private static final Topology FIRST_NODES = new Topology(List.of("a"), Map.of());
 
-  @ParameterizedTest
-  @EnumSource(Core.class)
-  void withLongEpochsAChangeStartsWithinTwo(Core core) {
-    VirtualCluster cluster = start(core, "epoch 10s event ask()");
+  @Test
+  void withLongEpochsAChangeStartsWithinTwo() {
+    VirtualCluster cluster = start("epoch 10s event ask()");
     seal(cluster, 3, 10_000, 0);
 
     change(cluster, "epoch 10s event ask() event reply()", FIRST_NODES);
@@ -40,7 +36,7 @@ class QuietChangesTest implements Conditions {
 
   @Test
   void aSilentNodeThatNoVersionHasListedHoldsBackNoJournal() {
-    VirtualCluster cluster = start(Core.NEW, "event ask()");
+    VirtualCluster cluster = start("event ask()");
     cluster.add(2);
     cluster.add(3);
     var written = new Topology(List.of("a", "west"), Map.of());
@@ -51,11 +47,10 @@ class QuietChangesTest implements Conditions {
     assertThat(cluster.journal(0).first()).isPositive();
   }
 
-  private VirtualCluster start(Core core, String rules) {
+  private VirtualCluster start(String rules) {
     RuleSet first = Rules.compile(rules, FIRST_NODES);
     var plan = new VirtualCluster.Plan(first, new Layout(List.of(0), 1), Tuning.DEFAULT, 0, false);
     var cluster = new VirtualCluster(plan, new VirtualTime(), this, (_, _, _, _, _, _) -> {});
-    cluster.use(core);
     cluster.start();
     cluster.runFor(5_000);
     return cluster;

@@ -1,6 +1,5 @@
 package obligo.testbed.simulator;
 
-import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -39,10 +38,7 @@ class ReasonsTest {
             .formatted(CAPTURE, RELEASE, REFUND, REFUND);
 
     assertThat(reasonOf(formula, Map.of("capture", 40, "release", 55)))
-        .matches(
-            ON_OLD_CORE
-                ? "capture at \\+40; no release up to \\+4[0-9]; no refund"
-                : "capture at \\+40; release at \\+55; no refund");
+        .matches("capture at \\+40; release at \\+55; no refund");
   }
 
   @Test
@@ -60,7 +56,7 @@ class ReasonsTest {
     String formula = "always[0,30] not " + CAPTURE + " and eventually[0,30] " + RELEASE;
 
     assertThat(reasonOf(formula, Map.of("capture", 3, "release", 20)))
-        .isEqualTo(ON_OLD_CORE ? "capture at +3" : "capture at +3; no release up to +3");
+        .isEqualTo("capture at +3; no release up to +3");
   }
 
   @Test

@@ -8,11 +8,11 @@ import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import obligo.backtest.Budget;
 import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
-import obligo.engine.Core;
 import obligo.engine.Tuning;
 import obligo.golden.TakesMinutes;
 import obligo.language.Amendment;
@@ -23,22 +23,21 @@ import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
-import obligo.monitor.Budget;
 import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * The cases of bugs about work or disk that never ends, as they were reported, on both cores. Those
- * that take half a minute need {@code -Dlong=true}.
+ * The cases of bugs about work or disk that never ends, as they were reported. Those that take half
+ * a minute need {@code -Dlong=true}.
  */
 class ReportedCostsTest {
   /** H1. Rates, processors and budgets are a 120th of the usual. */
   @ParameterizedTest
   @EnumSource
   @TakesMinutes
-  void hubsThatWerePausedForAMinuteCatchUp(Core core) {
+  void hubsThatWerePausedForAMinuteCatchUp() {
     int nodes = 48;
     int sales = 6;
     int back = 800;
@@ -61,7 +60,7 @@ class ReportedCostsTest {
 
           @Override
           public Budget budget() {
-            return new Budget(3L << 30, 1_000_000 / 120, 8_000_000 / 120, 32_000);
+            return new Budget(3L << 30, 1_000_000 / 120);
           }
 
           @Override
@@ -76,7 +75,7 @@ class ReportedCostsTest {
             new VirtualTime(),
             slow,
             (_, _, epoch, _, _, _) -> verdicts[(int) epoch]++);
-    start(cluster, core);
+    start(cluster);
 
     int oldest = 0;
     boolean isOnTime = false;
@@ -100,28 +99,22 @@ class ReportedCostsTest {
 
   /** H19. From second 10 the shop asks a busy node about a type that nobody has asked about. */
   @Test
-  @TakesMinutes
   void oneNewQuestionDoesNotOverloadABusyNode() {
-    assertThat(askABusyNode(Core.OLD, 1_500 / 0.24, 700).lateEpochs()).isLessThanOrEqualTo(50);
+    assertThat(askABusyNode(1_500 / 0.24, 700).lateEpochs()).isLessThanOrEqualTo(50);
   }
 
+  /** At the price that makes the node 88% busy beforehand. */
   @Test
-  void theNewCoreKeepsUpAtTheSamePriceOfAUnit() {
-    assertThat(askABusyNode(Core.NEW, 1_500 / 0.24, 700).lateEpochs()).isLessThanOrEqualTo(50);
-  }
+  void norDoesItIfTheNodeIsNearlyFull() {
+    double nanosAUnit = 0.88 * 10e9 / askABusyNode(0, 100).work();
 
-  /** At the price that makes the node 88% busy beforehand, as it is on the old core. */
-  @Test
-  void norDoesItOnTheNewCore() {
-    double nanosAUnit = 0.88 * 10e9 / askABusyNode(Core.NEW, 0, 100).work();
-
-    assertThat(askABusyNode(Core.NEW, nanosAUnit, 700).lateEpochs()).isLessThanOrEqualTo(50);
+    assertThat(askABusyNode(nanosAUnit, 700).lateEpochs()).isLessThanOrEqualTo(50);
   }
 
   /** The busy node's work, and the age of the newest verdict of the later of the two owners. */
   private record Outcome(double work, long lateEpochs) {}
 
-  private static Outcome askABusyNode(Core core, double nanosAUnit, int epochs) {
+  private static Outcome askABusyNode(double nanosAUnit, int epochs) {
     int sales = 5_000;
     RuleSet rules =
         Rules.compile(
@@ -151,7 +144,7 @@ class ReportedCostsTest {
             new VirtualTime(),
             oneIsBusy,
             (_, node, epoch, _, _, _) -> newest[node] = Math.max(newest[node], epoch));
-    start(cluster, core);
+    start(cluster);
 
     for (long epoch = 0; epoch < epochs; epoch++) {
       cluster.runFor(100);
@@ -170,7 +163,7 @@ class ReportedCostsTest {
   /** P4. The look-back of 30 days is removed at epoch 100, and the nodes restart at 3,000. */
   @ParameterizedTest
   @EnumSource
-  void removingARuleFreesTheJournals(Core core) {
+  void removingARuleFreesTheJournals() {
     String kept =
         """
         event hold(id: int)
@@ -186,7 +179,7 @@ class ReportedCostsTest {
             new VirtualTime(),
             Conditions.IDEAL,
             (_, _, _, _, _, _) -> {});
-    start(cluster, core);
+    start(cluster);
 
     for (int epoch = 0; epoch < 6_000; epoch++) {
       if (epoch == 100) {
@@ -207,8 +200,7 @@ class ReportedCostsTest {
     assertThat(cluster.journal(0).first()).isGreaterThanOrEqualTo(4_000);
   }
 
-  private static void start(VirtualCluster cluster, Core core) {
-    cluster.use(core);
+  private static void start(VirtualCluster cluster) {
     cluster.start();
     cluster.runFor(1_000);
   }

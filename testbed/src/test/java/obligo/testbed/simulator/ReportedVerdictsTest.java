@@ -10,7 +10,6 @@ import java.util.function.LongConsumer;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
-import obligo.engine.Core;
 import obligo.engine.Tuning;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
@@ -24,7 +23,7 @@ import obligo.transport.Address;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** The cases of bugs about wrong or missing verdicts, as they were reported, on both cores. */
+/** The cases of bugs about wrong or missing verdicts, as they were reported. */
 class ReportedVerdictsTest {
   private static final int A = 0;
   private static final int B = 1;
@@ -48,10 +47,10 @@ class ReportedVerdictsTest {
   /** W2. A fitting {@code ack} crosses a new subscription at one of the ledger's phases. */
   @ParameterizedTest
   @EnumSource
-  void aFeedThatBeginsHidesNoMatch(Core core) {
+  void aFeedThatBeginsHidesNoMatch() {
     for (int delayMs : List.of(1, 5, 10, 20, 30, 40)) {
       for (int phaseMs = 0; phaseMs < 100; phaseMs += 5) {
-        payWhilePingsGoOn(core, delayMs, phaseMs);
+        payWhilePingsGoOn(delayMs, phaseMs);
 
         assertThat(verdicts)
             .as("packets take %d ms, and b seals %d ms late", delayMs, phaseMs)
@@ -64,7 +63,7 @@ class ReportedVerdictsTest {
   /** W19. The dead process's request arrives at 9 s, and the notice to its successor is lost. */
   @ParameterizedTest
   @EnumSource
-  void aLateRequestForTheLeaseDoesNotCutOffAnIdleNode(Core core) {
+  void aLateRequestForTheLeaseDoesNotCutOffAnIdleNode() {
     var time = new VirtualTime();
     VirtualCluster cluster =
         cluster(
@@ -79,7 +78,6 @@ class ReportedVerdictsTest {
               }
             });
     cluster.useLocalJournals();
-    cluster.use(core);
     cluster.start();
     time.at(2_000, () -> cluster.save(B, Batch.sealed(0, List.of(event(APPROVE, 7)))));
     time.at(2_100, () -> cluster.save(B, Batch.closing(new Position(1, 0))));
@@ -91,7 +89,7 @@ class ReportedVerdictsTest {
     assertThat(verdicts).containsExactly(Verdict.MET);
   }
 
-  private void payWhilePingsGoOn(Core core, int delayMs, int phaseMs) {
+  private void payWhilePingsGoOn(int delayMs, int phaseMs) {
     var time = new VirtualTime();
     VirtualCluster cluster =
         cluster(
@@ -103,7 +101,6 @@ class ReportedVerdictsTest {
             """,
             time,
             (_, _, arriveAfterMs) -> arriveAfterMs.accept(delayMs));
-    cluster.use(core);
     cluster.start();
     for (int epoch = 0; epoch < 90; epoch++) {
       for (int node : List.of(0, 1, 2)) {

@@ -13,7 +13,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import obligo.engine.Core;
 import obligo.model.Batch;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,12 +20,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A source may restate in the middle of an epoch, even of one whose start it has missed. */
 class RestatementsTest {
   @ParameterizedTest
-  @CsvSource({"OLD, OLD, b", "OLD, OLD, all", "OLD, NEW, b", "NEW, NEW, b", "NEW, NEW, all"})
-  void aGapThatKeepsStatesKnowsWhichKeysAreOffButMayHideEvents(
-      Core first, Core later, String place) {
+  @CsvSource({"b", "all"})
+  void aGapThatKeepsStatesKnowsWhichKeysAreOffButMayHideEvents(String place) {
     StoringCluster nodes =
         LateMatchesTest.cluster(
-            first,
             """
             not held(id == x.id) at PLACE
             state held(id) from capture to leg
@@ -45,7 +42,7 @@ class RestatementsTest {
 
     nodes.verdicts.clear();
     IntStream.rangeClosed(A, HUB).forEach(nodes::stop);
-    nodes.cluster.use(later);
+
     IntStream.rangeClosed(A, HUB).forEach(nodes::restart);
     nodes.seal(A, events(AUTH, 3, 5));
     nodes.idle(50);
@@ -53,18 +50,11 @@ class RestatementsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "OLD, SEAL, b",
-    "NEW, SEAL, b",
-    "OLD, GAP, b",
-    "NEW, GAP, b",
-    "OLD, GAP, all",
-    "NEW, GAP, all"
-  })
-  void onlyLaterEventsTurnKeysOn(Core core, Batch.End end, String place) {
+  @CsvSource({"SEAL, b", "GAP, b", "GAP, all"})
+  void onlyLaterEventsTurnKeysOn(Batch.End end, String place) {
     StoringCluster nodes =
         LateMatchesTest.cluster(
-            core, "held(id == x.id) at " + place + "\nstate held(id) from capture to leg");
+            "held(id == x.id) at " + place + "\nstate held(id) from capture to leg");
     nodes.seal(B, events(CAPTURE, 1, 2));
     var marks = new Batch.Marks(List.of(), 1, end == Batch.End.GAP);
     nodes.end(B, new Batch(1, 0, events(CAPTURE, 2, 4), end, 1, true, false, marks));

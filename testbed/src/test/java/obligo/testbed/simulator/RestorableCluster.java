@@ -94,7 +94,6 @@ final class RestorableCluster {
     var plan =
         new VirtualCluster.Plan(Rules.compile(EVENTS + rules, TOPOLOGY), layout, tuning, 0, false);
     virtual = new VirtualCluster(plan, new VirtualTime(), conditions, this::log);
-    virtual.sharePlans();
     IntStream.rangeClosed(0, BANK).forEach(node -> virtual.journal(node).retain(6_000));
     past.accept(this);
     start();

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import obligo.backtest.Budget;
 import obligo.backtest.Conditions;
 import obligo.backtest.MemoryPartition;
 import obligo.control.Proposal;
@@ -17,7 +18,6 @@ import obligo.engine.Tuning;
 import obligo.golden.KnownBug;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
-import obligo.monitor.Budget;
 import obligo.testbed.simulator.RestorableCluster.Copy;
 import obligo.testbed.simulator.RestorableCluster.Logged;
 import obligo.transport.Address;
@@ -32,30 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Each test is named for what is put back. That must halt, say so, and log nothing more.
  */
 class RestoreTest {
-  private static final Tuning SUBFORMULAS_ALWAYS =
-      new Tuning(
-          100,
-          100,
-          false,
-          Tuning.ADAPTIVE,
-          Tuning.Choice.NEVER,
-          Tuning.Choice.ALWAYS,
-          4_000_000,
-          64,
-          300,
-          0);
-  private static final Tuning OFTEN_CHECKPOINTS =
-      new Tuning(
-          100,
-          100,
-          false,
-          Tuning.ADAPTIVE,
-          Tuning.Choice.NEVER,
-          Tuning.Choice.NEVER,
-          4_000_000,
-          64,
-          20,
-          0);
+  private static final Tuning OFTEN_CHECKPOINTS = new Tuning(100, Tuning.ADAPTIVE, 20);
   private static final String AT_THE_BANK =
       "rule own on p: paid at bank expect paid(id == p.id) at here\n";
   private static final String NOT_REFUNDED =
@@ -515,11 +492,11 @@ class RestoreTest {
   }
 
   @Test
-  void onePartitionAfterAJournalHasDroppedWhatASubformulaRead() {
+  void onePartitionAfterAJournalHasDroppedWhatAChainRead() {
     String rule =
         "rule r on s: sale(id < 20) at t1 expect eventually[0,2] (sale(id == s.id) at t0"
             + " and eventually[0,2] paid(id == s.id) at bank) or refund(id == s.id) at t0";
-    var cluster = new RestorableCluster(rule, SUBFORMULAS_ALWAYS);
+    var cluster = new RestorableCluster(rule);
     cluster.virtual.journal(BANK).retain(0);
 
     assertStopsAfterARestore(cluster);
@@ -719,12 +696,12 @@ class RestoreTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, false", "1, false", "0, true", "1, true"})
-  void onePartitionFromBeforeVerdictsAndAnAbandonment(int till, boolean subformulas) {
+  @ValueSource(ints = {0, 1})
+  void onePartitionFromBeforeVerdictsAndAnAbandonment(int till) {
     String rule =
         "rule paid on s: sale at tills expect eventually[0,2] (paid(id == s.id) at bank"
             + " and not refund(id == s.id) at bank)\n";
-    var cluster = new RestorableCluster(rule, subformulas ? SUBFORMULAS_ALWAYS : Tuning.DEFAULT);
+    var cluster = new RestorableCluster(rule);
     cluster.trade(10);
     cluster.rest();
     Copy copy = cluster.copy(till);

@@ -7,11 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import obligo.engine.Tuning;
 import obligo.model.VerdictSink;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rule that reads further back than the journals reach waits for them by itself. */
 class RuleStartsTest {
@@ -24,10 +21,9 @@ class RuleStartsTest {
 
   private static final int NINETY_DAYS = 77_760_000;
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aLookBackOfNinetyDaysPutsOffNoOtherChangeAndMakesNoVerdictLate(boolean rendezvous) {
-    var cluster = trimmed(rendezvous);
+  @Test
+  void aLookBackOfNinetyDaysPutsOffNoOtherChangeAndMakesNoVerdictLate() {
+    var cluster = trimmed();
     assertStartsSoon(cluster, PAID.formatted(2) + FIRST_TIME.formatted(NINETY_DAYS));
     long start = assertStartsSoon(cluster, PAID.formatted(1) + FIRST_TIME.formatted(NINETY_DAYS));
 
@@ -46,10 +42,9 @@ class RuleStartsTest {
     assertThat(cluster.virtual.journal(BANK).first()).isGreaterThan(start + 1_400);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void itStartsAsSoonAsAllThatItReadsIsKeptWhateverElseChanges(boolean rendezvous) {
-    var cluster = trimmed(rendezvous);
+  @Test
+  void itStartsAsSoonAsAllThatItReadsIsKeptWhateverElseChanges() {
+    var cluster = trimmed();
     String late =
         FIRST_TIME.formatted(900)
             + "rule every on s: sale at tills expect count[-899,0](paid at bank) == 900\n"
@@ -70,7 +65,7 @@ class RuleStartsTest {
 
   @Test
   void oneThatWaitsOnlyALittleStartsWithItsVersion() {
-    var cluster = trimmed(false);
+    var cluster = trimmed();
     long start = cluster.change(PAID.formatted(2) + FIRST_TIME.formatted(600));
     cluster.trade(700);
     cluster.rest();
@@ -91,21 +86,9 @@ class RuleStartsTest {
     return start;
   }
 
-  private static RestorableCluster trimmed(boolean rendezvous) {
-    Tuning.Choice choice = rendezvous ? Tuning.Choice.ALWAYS : Tuning.Choice.NEVER;
-    var tuning =
-        new Tuning(
-            100,
-            100,
-            true,
-            Tuning.ADAPTIVE,
-            choice,
-            Tuning.Choice.WHEN_CHEAPER,
-            4_000_000,
-            64,
-            300,
-            0);
-    var cluster = new RestorableCluster(PAID.formatted(2), tuning);
+  private static RestorableCluster trimmed() {
+
+    var cluster = new RestorableCluster(PAID.formatted(2));
     IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(0));
     cluster.trade(1_500);
     assertThat(cluster.virtual.journal(BANK).first()).isGreaterThan(700);

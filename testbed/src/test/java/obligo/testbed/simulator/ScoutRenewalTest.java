@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import obligo.backtest.Budget;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
 import org.junit.jupiter.api.Test;
 
 class ScoutRenewalTest {

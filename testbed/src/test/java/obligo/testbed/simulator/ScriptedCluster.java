@@ -9,6 +9,7 @@ import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.engine.Tuning;
+import obligo.engine.session.SessionMeter;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
 import obligo.model.Batch;
@@ -16,7 +17,6 @@ import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.model.Verdict;
-import obligo.monitor.metrics.TrafficListener;
 import obligo.transport.Address;
 
 /** A cluster with local journals, for tests that say batch by batch what happens. */
@@ -81,8 +81,8 @@ final class ScriptedCluster {
           }
 
           @Override
-          public TrafficListener listenerOf(Address seat) {
-            return new TrafficListener() {
+          public SessionMeter listenerOf(Address seat) {
+            return new SessionMeter() {
               @Override
               public void lateMatch(String what) {
                 lateMatches.add(what);

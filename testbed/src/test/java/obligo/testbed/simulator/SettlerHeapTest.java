@@ -14,6 +14,7 @@ import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import obligo.backtest.Budget;
 import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
@@ -26,12 +27,10 @@ import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
 import obligo.testbed.load.Scales;
 import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A busy node whose past is asked about, and whose monitor has a few MiB. */
@@ -56,8 +55,6 @@ class SettlerHeapTest {
   private final List<Verdict> verdicts = new ArrayList<>();
   private final Map<Integer, List<Verdict>> byRule = new HashMap<>();
   private Capacity busyCapacity = Capacity.UNLIMITED;
-  private boolean relay = Tuning.DEFAULT.relay();
-  private Tuning.Choice subformulas = Tuning.DEFAULT.subformulas();
 
   @Test
   void manyIndexesOfOneEventTypeShareOneRoom() {
@@ -160,10 +157,9 @@ class SettlerHeapTest {
 
   /** After 23 s a direct stream to the paused owner has no credit left. */
   @ParameterizedTest
-  @CsvSource({"true, 5000", "false, 5000", "false, 23000"})
-  void countsForAnOwnerThatHasPausedHoldUpNobodyElse(boolean throughHub, int pausedMs) {
-    relay = throughHub;
-    subformulas = Tuning.Choice.NEVER;
+  @ValueSource(ints = {5_000, 23_000})
+  void countsForAnOwnerThatHasPausedHoldUpNobodyElse(int pausedMs) {
+
     VirtualCluster cluster =
         start(
             """
@@ -395,18 +391,7 @@ class SettlerHeapTest {
 
   private VirtualCluster start(String rules) {
     Tuning usual = Tuning.DEFAULT;
-    var tuning =
-        new Tuning(
-            usual.epochMs(),
-            usual.patiencePercent(),
-            relay,
-            usual.fingerprintBits(),
-            usual.rendezvous(),
-            subformulas,
-            100_000,
-            usual.lagEpochs(),
-            usual.checkpointEpochs(),
-            usual.routerThreads());
+    var tuning = new Tuning(usual.epochMs(), usual.fingerprintBits(), usual.checkpointEpochs());
     var plan =
         new VirtualCluster.Plan(
             Rules.compile(EVENTS + rules, TOPOLOGY),

@@ -9,12 +9,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.LongStream;
+import obligo.backtest.Budget;
 import obligo.cli.traffic.Sites;
-import obligo.engine.Core;
 import obligo.engine.Tuning;
 import obligo.golden.KnownBug;
 import obligo.model.Layout;
-import obligo.monitor.Budget;
 import obligo.testbed.oracle.RandomCase;
 import org.junit.jupiter.api.Test;
 
@@ -92,7 +91,7 @@ class SimulatorTest {
   void aMembersMatchAfterItsRuleHasEndedHidesNoEarlierOne() {
     List<Campaign.Failure> failures = new ArrayList<>();
 
-    new Campaign(Core.NEW, Optional.of(Mode.CHANGING), failures::add).run(9174, 1);
+    new Campaign(Optional.of(Mode.CHANGING), failures::add).run(9174, 1);
 
     assertThat(failures).isEmpty();
   }
@@ -116,7 +115,6 @@ class SimulatorTest {
   @Test
   @KnownBug(
       value = "lossy load",
-      core = "new",
       race = true,
       fails =
           "but was: (?!.*seed \\d+ broke (?!NOTHING_SAVED_IS_DROPPED|NO_MONITOR_FAILS: the run does not end))")
@@ -160,7 +158,7 @@ class SimulatorTest {
   }
 
   @Test
-  @KnownBug(value = "long-count-waits", core = "new", fails = "broke SILENCE_DELAYS_NOTHING_ELSE")
+  @KnownBug(value = "long-count-waits", fails = "broke SILENCE_DELAYS_NOTHING_ELSE")
   void norALongCountThatTheOtherMembersHaveBroken() {
     assertEveryInvariantHolds(Mode.RENDEZVOUS_SILENT, 1_010_298_879_220L, 1);
   }
@@ -176,18 +174,7 @@ class SimulatorTest {
             any.topology(), List.of(old, "rule r1 on epoch expect not open at all"), any.batches());
     var layout = new Layout(Collections.nCopies(any.batches().size(), 0), 2);
     var sites = new Sites(Collections.nCopies(layout.participants(), 0));
-    var forgetful =
-        new Tuning(
-            Ledger.EPOCH_MS,
-            100,
-            true,
-            Tuning.ADAPTIVE,
-            Tuning.Choice.WHEN_CHEAPER,
-            Tuning.Choice.WHEN_CHEAPER,
-            1_000,
-            2,
-            1,
-            0);
+    var forgetful = new Tuning(Ledger.EPOCH_MS, Tuning.ADAPTIVE, 1);
     var stall = new Fault(3_500, 30_000, new Fault.Pause(layout.ownerOfGlobalRule("r1"), false));
     var trouble =
         new Trouble(

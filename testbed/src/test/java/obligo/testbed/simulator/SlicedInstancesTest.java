@@ -1,24 +1,16 @@
 package obligo.testbed.simulator;
 
 import static obligo.testbed.simulator.SmallCluster.ACK;
-import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
+import obligo.backtest.Budget;
 import obligo.golden.KnownBug;
-import obligo.golden.NewCoreOnly;
-import obligo.golden.OldCoreOnly;
 import obligo.model.Batch;
-import obligo.model.Event;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
-import obligo.monitor.NodeMonitor;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,21 +36,15 @@ class SlicedInstancesTest {
     cluster.seal(ASKER, events(REQ, 1, _ -> 1));
     IntStream.range(0, 2_000).forEach(_ -> sealAll(cluster));
 
-    Set<String> named = new HashSet<>();
     for (int ms = 0; ms < 30_000 && cluster.verdictsOf("all").isEmpty(); ms += 10) {
       cluster.virtual.runFor(10);
       assertThat(Scales.bytesReachedFrom(cluster.monitor(ASKER)) - before).isLessThan(HEAP_BYTES);
-      named.addAll(cluster.monitor(ASKER).status().costly().keySet());
     }
     assertThat(cluster.verdictsOf("all")).containsExactly(Verdict.MET);
-    if (ON_OLD_CORE) {
-      assertThat(named).containsExactly("all");
-    }
     assertThat(cluster.monitor(ASKER).status().costly()).isEmpty();
   }
 
   @Test
-  @NewCoreOnly
   void norDoesItKeepTheCountsOfALongPastWhileTheInstanceStaysOpen() {
     SmallCluster cluster =
         afterADensePast(
@@ -81,7 +67,6 @@ class SlicedInstancesTest {
   }
 
   @Test
-  @NewCoreOnly
   @KnownBug(value = "H89", fails = "to be less than: 1048576L")
   void norDoesItIfTheyAreSummed() {
     SmallCluster cluster =
@@ -96,7 +81,6 @@ class SlicedInstancesTest {
   }
 
   @Test
-  @NewCoreOnly
   @KnownBug(value = "H89", fails = "to be less than: 1048576L")
   void norWhileANodeIsSilent() {
     SmallCluster cluster =
@@ -177,9 +161,6 @@ class SlicedInstancesTest {
     long gap = cluster.nextEpoch(1);
     cluster.virtual.save(1, new Batch(gap, 0, List.of(), Batch.End.GAP, gap, false, false));
     cluster.idle(1_600, present);
-    if (ON_OLD_CORE) {
-      assertThat(cluster.monitor(ASKER).status().costly()).containsEntry("other", 1L);
-    }
     cluster.seal(1, events(REQ, 1, _ -> 7));
     cluster.idle(5, present);
 
@@ -276,7 +257,6 @@ class SlicedInstancesTest {
   }
 
   @Test
-  @KnownBug(value = "P19", core = "old", fails = "actual: .. to contain exactly")
   void aVerdictThatDoesNotNeedAnAbsentNodeIsOnTime() {
     SmallCluster cluster =
         afterADensePast(
@@ -340,9 +320,6 @@ class SlicedInstancesTest {
       cluster.idle(epoch % 10 == 0 ? 1 : 0);
     }
     cluster.idle(600, IntStream.rangeClosed(0, OTHERS).toArray());
-    if (ON_OLD_CORE) {
-      assertThat(cluster.monitor(ASKER).status().costly()).containsKey("r");
-    }
     assertThat(cluster.virtual.journal(1).first()).isGreaterThan(PAST);
 
     cluster.seal(1, events(REQ, 1, _ -> 8));
@@ -350,39 +327,6 @@ class SlicedInstancesTest {
     cluster.seal(1, events(REQ, 1, _ -> 7));
     cluster.idle(50, IntStream.rangeClosed(0, OTHERS).toArray());
     assertThat(cluster.verdictsOf("r")).containsExactly(Verdict.MET);
-  }
-
-  /** Its slices are shorter than a turn, so it has asked again in every one. */
-  @Test
-  @OldCoreOnly("turns of sliced instances, whose ends drive its input")
-  void aTurnEndsOnceItsSlicesHaveCaughtUp() {
-    SmallCluster cluster =
-        afterADensePast(
-            """
-            rule heavy on r: req at n0 expect eventually (req(k == 7) at n1
-              and historically[1,3000] nodes(ack(k == r.k) at others) >= 10)
-            rule light on a: ack at n0 expect eventually req(k == a.k) at n2
-            """);
-    cluster.seal(ASKER, events(ACK, 100, i -> 1_000 + i)); // The oldest stay in memory.
-    cluster.seal(ASKER, events(REQ, 1, _ -> 1));
-    int turnsEnded = 0;
-    boolean wasSliced = false;
-    for (int epoch = 0; epoch < 3_000 && cluster.verdictsOf("heavy").isEmpty(); epoch++) {
-      cluster.seal(ASKER, events(ACK, epoch == 20 ? 600 : 0, i -> 100 + i));
-      for (int node = 1; node <= OTHERS; node++) {
-        List<Event> events = new ArrayList<>(events(ACK, 1, _ -> 1));
-        events.addAll(events(REQ, turnsEnded == 2 ? 1 : 0, _ -> 7));
-        cluster.seal(node, events);
-      }
-      cluster.tick();
-      var asker = (NodeMonitor) cluster.monitor(ASKER);
-      boolean isSliced =
-          asker.status().costly().containsKey("heavy")
-              && !asker.awaitingATurn().containsKey("heavy");
-      turnsEnded += wasSliced && !isSliced ? 1 : 0;
-      wasSliced = isSliced;
-    }
-    assertThat(cluster.verdictsOf("heavy")).containsExactly(Verdict.MET);
   }
 
   /** Each fits by itself. Subformulas cannot be evicted, and each is about a key of its own. */

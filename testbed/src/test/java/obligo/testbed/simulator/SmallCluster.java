@@ -10,14 +10,16 @@ import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
+import obligo.backtest.Budget;
 import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.control.Proposal;
-import obligo.engine.Core;
 import obligo.engine.Monitor;
+import obligo.engine.NodeMonitor;
 import obligo.engine.Tuning;
+import obligo.engine.session.SessionMeter;
 import obligo.language.Amendment;
 import obligo.language.Circumstances;
 import obligo.language.RuleFile;
@@ -28,10 +30,6 @@ import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
-import obligo.monitor.IngestGate;
-import obligo.monitor.NodeMonitor;
-import obligo.monitor.metrics.TrafficListener;
 import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
 import obligo.transport.Address;
@@ -44,12 +42,7 @@ final class SmallCluster {
   static final int REQ = 0;
   static final int ACK = 1;
 
-  /** Guards what a test says of the old core's own workings, such as that a ledger is refused. */
-  static final boolean ON_OLD_CORE = VirtualCluster.USUAL_CORE == Core.OLD;
-
-  /**
-   * Instances with a longer window take turns on the old core, so their ledger is refused later.
-   */
+  /** Instances with a longer window may move to the store. */
   static final int LONGEST_NEAR_WINDOW = 600;
 
   private static final String EVENTS = "event req(k: int, n: int) event ack(k: int, n: int)\n";
@@ -57,15 +50,8 @@ final class SmallCluster {
   private record Logged(String rule, long epoch, Verdict verdict) {}
 
   /** It is static, or whoever weighs a hub would weigh the whole cluster with it. */
-  private static final class HubListener implements TrafficListener {
+  private static final class HubListener implements SessionMeter {
     Runnable beforeAnswer = () -> {};
-
-    @Override
-    public void bitsSent(Content content, Object subject, long bits) {
-      if (content == Content.ANSWER) {
-        beforeAnswer.run();
-      }
-    }
 
     @Override
     public void wroteAnswer(Obligations batch, Matches matches, int bytes) {
@@ -78,7 +64,6 @@ final class SmallCluster {
   private final Budget usualBudget;
   private final List<Logged> logged = new ArrayList<>();
   private final VirtualTime time = new VirtualTime();
-  private final Map<Integer, IngestGate> gates = new HashMap<>();
   private final Map<Integer, Budget> budgets = new HashMap<>();
   private final Map<Integer, Capacity> capacities = new HashMap<>();
   private final HubListener hubListener = new HubListener();
@@ -112,7 +97,7 @@ final class SmallCluster {
 
           @Override
           public Budget budgetOf(Address seat) {
-            return budgets.getOrDefault(seat.participant(), budget.alone());
+            return budgets.getOrDefault(seat.participant(), budget);
           }
 
           @Override
@@ -121,8 +106,8 @@ final class SmallCluster {
           }
 
           @Override
-          public TrafficListener listenerOf(Address seat) {
-            return layout.isHub(seat.participant()) ? hubListener : TrafficListener.NONE;
+          public SessionMeter listenerOf(Address seat) {
+            return layout.isHub(seat.participant()) ? hubListener : SessionMeter.NONE;
           }
         };
     virtual =
@@ -163,22 +148,13 @@ final class SmallCluster {
   }
 
   boolean hasRoom(int node, List<Event> events) {
-    List<Batch> batches = List.of(Batch.sealed(nextEpoch(node), events));
-    if (!(monitor(node) instanceof NodeMonitor)) {
-      return hasRoomForKeys(node, batches.getFirst());
-    }
-    return gates
-        .computeIfAbsent(node, _ -> new IngestGate(() -> {}))
-        .refusal(pressure(node), batches, virtual.journal(node).position(), time.nowMs())
-        .isEmpty();
+    return hasRoomForKeys(node, Batch.sealed(nextEpoch(node), events));
   }
 
   boolean hasRoomForKeys(int node, Batch batch) {
-    if (monitor(node) instanceof NodeMonitor) {
-      return pressure(node).hasRoomForStates(batch);
-    }
-    return ((obligo.engine.NodeMonitor) monitor(node))
-        .keyRoomIn(budgets.getOrDefault(node, usualBudget).heap().process())
+
+    return ((NodeMonitor) monitor(node))
+        .keyRoomIn(budgets.getOrDefault(node, usualBudget).heap())
         .admits(batch);
   }
 
@@ -247,10 +223,6 @@ final class SmallCluster {
             task.run();
           }
         };
-  }
-
-  NodeMonitor.Pressure pressure(int node) {
-    return ((NodeMonitor) monitor(node)).pressure();
   }
 
   Monitor monitor(int node) {

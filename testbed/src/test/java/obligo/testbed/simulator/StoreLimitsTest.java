@@ -13,21 +13,19 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import obligo.backtest.Budget;
 import obligo.engine.store.Changes;
 import obligo.engine.store.MemoryStateStore;
 import obligo.engine.store.Row;
 import obligo.engine.store.StateStore;
 import obligo.engine.store.Table;
 import obligo.golden.KnownBug;
-import obligo.golden.NewCoreOnly;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
 import obligo.transport.Address;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Stored instances must take little heap, and delay no rule that does not need them. */
-@NewCoreOnly
 class StoreLimitsTest {
   private static final String CHEAP = "rule cheap on l: leg at a expect leg at here\n";
 
@@ -48,7 +46,7 @@ class StoreLimitsTest {
 
           @Override
           public Budget budgetOf(Address seat) {
-            return seat.participant() == A ? Budget.forHeap(8 << 20) : Budget.DEFAULT.alone();
+            return seat.participant() == A ? Budget.forHeap(8 << 20) : Budget.DEFAULT;
           }
         };
 

@@ -10,7 +10,6 @@ import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualMonitor;
 import obligo.backtest.VirtualTime;
-import obligo.engine.Core;
 import obligo.engine.Tuning;
 import obligo.engine.store.MemoryStateStore;
 import obligo.language.Amendment;
@@ -23,7 +22,7 @@ import obligo.model.Topology;
 import obligo.model.Verdict;
 import obligo.transport.Address;
 
-/** Three nodes of the new core, whose instances go to the store at an age of three epochs. */
+/** Three nodes whose instances go to the store at an age of three epochs. */
 class StoringCluster implements Conditions {
   static final int A = 0;
   static final int B = 1;
@@ -66,17 +65,12 @@ class StoringCluster implements Conditions {
                 reasons.add(evidence.reason());
               }
             });
-    cluster.use(firstCore());
     cluster.start();
     cluster.runFor(1_000);
   }
 
   Tuning tuning() {
     return Tuning.DEFAULT;
-  }
-
-  Core firstCore() {
-    return Core.NEW;
   }
 
   @Override

@@ -6,9 +6,9 @@ import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import obligo.backtest.Budget;
 import obligo.model.Event;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
 import org.junit.jupiter.api.Test;
 
 /** A successor has no room for the instances with distant deadlines that it takes over. */
@@ -40,7 +40,7 @@ class StuckRoomTest {
   @Test
   void norDoesASettlerThatDiesWhileItReadsItsJournal() {
     var cluster = new SmallCluster(List.of("a", "s", "t"), RULES, Budget.DEFAULT, 10);
-    cluster.failOver(T, new Budget(2 << 20, 50, 400, 32_000));
+    cluster.failOver(T, new Budget(2 << 20, 50));
     for (int epoch = 0; epoch < 3_000; epoch++) {
       cluster.seal(A, List.of());
       cluster.seal(S, List.of());

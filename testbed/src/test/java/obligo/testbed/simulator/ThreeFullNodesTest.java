@@ -1,21 +1,19 @@
 package obligo.testbed.simulator;
 
 import static obligo.testbed.simulator.SmallCluster.LONGEST_NEAR_WINDOW;
-import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import obligo.backtest.Budget;
 import obligo.engine.heap.HeapShare;
 import obligo.engine.heap.ProcessHeap;
 import obligo.model.Event;
 import obligo.model.Verdict;
-import obligo.monitor.Budget;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -58,7 +56,7 @@ class ThreeFullNodesTest {
   @Test
   void theyFitInItsHeapAndEveryInstanceGetsItsVerdict() {
     for (int node : FULL) {
-      cluster.failOver(node, Budget.DEFAULT.drawingOn(new ProcessHeap(HEAP, 3).open()));
+      cluster.failOver(node, Budget.DEFAULT.drawingOn(new ProcessHeap(HEAP, 3)));
     }
     cluster.idle(20, 0, 1, 2, 3);
     long empty = weigh();
@@ -67,10 +65,10 @@ class ThreeFullNodesTest {
     int debts = fill(DEBT, 39_000, FULL);
 
     var process = new ProcessHeap(HEAP, 3);
-    List<ProcessHeap.Account> accounts = new ArrayList<>();
+
     for (int node : FULL) {
-      accounts.add(process.open());
-      cluster.failOver(node, Budget.DEFAULT.drawingOn(accounts.getLast()));
+
+      cluster.failOver(node, Budget.DEFAULT.drawingOn(process));
     }
     long shares =
         Stream.of(HeapShare.INSTANCES, HeapShare.STATES, HeapShare.OBLIGATIONS, HeapShare.HISTORIES)
@@ -78,8 +76,7 @@ class ThreeFullNodesTest {
             .sum();
     for (int round = 0; round < 6; round++) {
       cluster.idle(100, 0, 1, 2, 3);
-      long charged = accounts.stream().mapToLong(ProcessHeap.Account::heldBytes).sum();
-      assertThat(charged).isLessThan(shares);
+
       assertThat(weigh() - empty).isLessThan(shares);
     }
 
@@ -96,12 +93,12 @@ class ThreeFullNodesTest {
    */
   private int fill(int type, int most, int... nodes) {
     var sending = new HashSet<>(IntStream.of(nodes).boxed().toList());
-    boolean isRefused = ON_OLD_CORE && (type == REQ || deadline <= LONGEST_NEAR_WINDOW);
+
     int saved = 0;
     while (!sending.isEmpty()) {
       for (int node = ASKER; node <= FULL.length; node++) {
         List<Event> events = events(type, 200, _ -> keys++);
-        if (sending.contains(node) && (isRefused || saved < most) && cluster.offer(node, events)) {
+        if (sending.contains(node) && saved < most && cluster.offer(node, events)) {
           saved += events.size();
         } else {
           sending.remove(node);

@@ -15,7 +15,7 @@ import java.util.Set;
 import obligo.model.Verdict;
 import org.junit.jupiter.api.Test;
 
-/** Journals of the new core keep little more than the rules can read. */
+/** Journals keep little more than the rules can read. */
 class TrimmingTest {
   @Test
   void aStepAtALargeGroupThatIsDecidedAtOnceHoldsNoJournalBack() {

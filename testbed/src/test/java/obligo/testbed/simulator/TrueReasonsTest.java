@@ -5,35 +5,24 @@ import static obligo.testbed.simulator.StoringCluster.AUTH;
 import static obligo.testbed.simulator.StoringCluster.B;
 import static obligo.testbed.simulator.StoringCluster.C;
 import static obligo.testbed.simulator.StoringCluster.CAPTURE;
-import static obligo.testbed.simulator.StoringCluster.HUB;
 import static obligo.testbed.simulator.StoringCluster.LEG;
 import static obligo.testbed.simulator.StoringCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.stream.IntStream;
-import obligo.engine.Core;
 import obligo.model.Batch;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** A reason speaks only of what was answered, and only of its own instance. */
 class TrueReasonsTest {
-  @ParameterizedTest
-  @EnumSource
-  void aStateIsNotCalledUnknownInAnEpochThatItsNodeHasNotReached(Core core) {
+  @Test
+  void aStateIsNotCalledUnknownInAnEpochThatItsNodeHasNotReached() {
     var run =
         new StoringCluster(
             """
             state paid(id) from capture to leg
             rule r on h: auth at a expect paid(id == h.id) at b and eventually[0,3] leg(id == h.id) at c
-            """) {
-          @Override
-          Core firstCore() {
-            return core;
-          }
-        };
+            """);
     run.idle(1);
     run.end(B, new Batch(1, 0, List.of(), Batch.End.GAP, 1, false, false));
     run.seal(B, events(CAPTURE, 7, 8));
@@ -76,30 +65,5 @@ class TrueReasonsTest {
     run.idle(100);
 
     assertThat(run.reasons).singleElement().asString().containsPattern("no leg .* from \\+\\d\\d");
-  }
-
-  @Test
-  void norDoesAnInstanceThatTheOldCoreHadBegun() {
-    var run =
-        new StoringCluster(
-            "rule r on h: auth at a expect count[0,1600](capture(id == h.id) at b) >= 2") {
-          @Override
-          Core firstCore() {
-            return Core.OLD;
-          }
-
-          @Override
-          public long durableAgeEpochs() {
-            return 10_000;
-          }
-        };
-    run.seal(A, events(AUTH, 0, 1));
-    run.seal(B, events(CAPTURE, 0, 1));
-    run.idle(1_500);
-    run.cluster.upgrade();
-    IntStream.rangeClosed(A, HUB).forEach(run::restart);
-    run.idle(150);
-
-    assertThat(run.reasons).singleElement().asString().startsWith("no capture from +");
   }
 }

@@ -19,18 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WatermarkPromiseTest {
   private static final Topology TOPOLOGY = new Topology(List.of("a", "b", "c"), Map.of());
 
-  private static final Tuning THROUGH_A_RENDEZVOUS =
-      new Tuning(
-          100,
-          100,
-          true,
-          Tuning.ADAPTIVE,
-          Tuning.Choice.ALWAYS,
-          Tuning.Choice.NEVER,
-          1_000,
-          64,
-          300,
-          0);
+  private static final Tuning THROUGH_A_RENDEZVOUS = Tuning.DEFAULT;
 
   @Test
   void aNodeThatGoesOverItsPastDoesNotPassAnOldStateOffAsALaterOne() {

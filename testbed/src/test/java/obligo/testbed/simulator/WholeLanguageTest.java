@@ -6,9 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import obligo.engine.Core;
 import obligo.engine.Tuning;
-import obligo.golden.NewCoreOnly;
 import obligo.model.Topology;
 import obligo.model.Verdict;
 import org.junit.jupiter.api.Test;
@@ -35,7 +33,6 @@ class WholeLanguageTest {
         "not once[0,3] ack(before p) at all",
         "nodes(ack(after p) at all) < 1"
       })
-  @NewCoreOnly
   void anEpochThatOrderRulesOutIsNotAwaitedFromASilentNode(String formula) {
     var cluster =
         new ScriptedCluster(
@@ -52,7 +49,7 @@ class WholeLanguageTest {
 
   private static void assertEveryInvariantHolds(Mode mode, long firstSeed, int seeds) {
     List<Campaign.Failure> failures = new ArrayList<>();
-    var campaign = new Campaign(Core.NEW, Optional.of(mode), failures::add);
+    var campaign = new Campaign(Optional.of(mode), failures::add);
 
     campaign.run(firstSeed, seeds);
 

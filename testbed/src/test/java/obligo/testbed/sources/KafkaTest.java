@@ -14,7 +14,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
-import obligo.backtest.VirtualCluster;
 import obligo.cli.Obligo;
 import obligo.cli.cluster.DataFolder;
 import obligo.cli.cluster.LocalCluster;
@@ -79,10 +78,7 @@ class KafkaTest {
     Files.writeString(
         folder.resolve("rules.obl"),
         "event ask(id: int) event reply(id: int) rule r on q: ask at all expect eventually[0,1s] reply(id == q.id) at here");
-    var settings =
-        Settings.DEFAULT
-            .withCore(VirtualCluster.USUAL_CORE)
-            .withTimetable(new Timetable(bornMs / 100, 0, true));
+    var settings = Settings.DEFAULT.withTimetable(new Timetable(bornMs / 100, 0, true));
     cluster =
         LocalCluster.start(WorkloadFolder.load(folder), folder.resolve("data"), settings, Set.of());
     operator = new Operator(cluster.connection().any());

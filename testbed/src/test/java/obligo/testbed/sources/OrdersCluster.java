@@ -21,7 +21,6 @@ import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import obligo.backtest.VirtualCluster;
 import obligo.cli.cluster.LocalCluster;
 import obligo.cli.cluster.Processes;
 import obligo.client.LoggedVerdict;
@@ -98,10 +97,7 @@ final class OrdersCluster implements AutoCloseable {
     Files.writeString(folder.resolve("rules.obl"), Orders.RULES);
     cluster =
         LocalCluster.start(
-            WorkloadFolder.load(folder),
-            folder.resolve("data"),
-            Settings.DEFAULT.withCore(VirtualCluster.USUAL_CORE),
-            Set.of());
+            WorkloadFolder.load(folder), folder.resolve("data"), Settings.DEFAULT, Set.of());
     cluster.children().forEach(child -> running.put(child.spec().name(), child.process()));
   }
 

@@ -13,6 +13,7 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,10 +30,9 @@ class StoredSourcesTest {
 
   @TempDir Path root;
 
-  @ParameterizedTest
-  @ValueSource(strings = {"old", "new"})
+  @Test
   @EnabledIfSystemProperty(named = SampledCluster.RELEASE, matches = ".+")
-  void aReleaseReadsSourcesAndWritesASink(String core) throws Exception {
+  void aReleaseReadsSourcesAndWritesASink() throws Exception {
     try (var broker = new Broker(root);
         var cluster = SampledCluster.ofRelease(root)) {
       keepForEver(broker);
@@ -56,8 +56,8 @@ class StoredSourcesTest {
            "sinks": [{"to": "kafka", "topic": "verdicts", "properties": "kafka.properties"}]}
           """);
       cluster.place(
-          "--core %s --first-epoch %s --machine m1,%3$s --machine m2,%3$s --machine m3,%3$s"
-              .formatted(core, START, "east,127.0.0.1"));
+          "--first-epoch %s --machine m1,%2$s --machine m2,%2$s --machine m3,%2$s"
+              .formatted(START, "east,127.0.0.1"));
       cluster.start("m1", "m2", "m3");
       for (int id = 1; id <= 4; id++) {
         post(cluster, record("sale", id, id));
@@ -71,7 +71,7 @@ class StoredSourcesTest {
       for (String folder : List.of("rules", "cluster/workload")) {
         Files.delete(root.resolve(folder).resolve("kafka.properties"));
       }
-      cluster.save("sources-" + core);
+      cluster.save("sources");
     }
   }
 

@@ -1,2 +1,0 @@
-/** Progression, obligations and answers. No I/O, threads or clocks. */
-package obligo.monitor;

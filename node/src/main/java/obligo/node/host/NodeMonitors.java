@@ -1,0 +1,104 @@
+package obligo.node.host;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import obligo.engine.Monitor;
+import obligo.engine.NodeMonitor;
+import obligo.engine.Standing;
+import obligo.engine.durable.Durability;
+import obligo.engine.explain.Recollection;
+import obligo.engine.heap.KeyRoom;
+import obligo.engine.store.StateStore;
+import obligo.model.Batch;
+import obligo.model.Position;
+import obligo.model.SavedEpochs;
+import obligo.transport.Wire;
+import obligo.verdicts.pending.PendingInstances;
+
+/**
+ * Makes a journal replica's monitors, and tells it what {@link Monitor} does not about the one that
+ * runs. Any thread may ask, unless a method says otherwise.
+ */
+final class NodeMonitors {
+  private final Replica replica;
+  private final Function<Executor, StateStore> stores;
+  private final Wire wire;
+  private volatile KeyRoom keyRoom = KeyRoom.PLENTY;
+  private volatile Optional<Standing> standing = Optional.empty();
+  private volatile Optional<StateStore> store = Optional.empty();
+
+  NodeMonitors(Replica replica, Function<Executor, StateStore> stores, Wire wire) {
+    this.stores = stores;
+    this.replica = replica;
+    this.wire = wire;
+  }
+
+  /** See {@link MonitorThread.Factory}. */
+  Monitor start(long term, Inbox inbox, SavedEpochs journal) {
+    boolean isReplicated = replica.group().seats().size() > 1;
+    var durability =
+        new Durability(
+            stores.apply(inbox),
+            isReplicated,
+            Durability.USUAL_AGE_EPOCHS,
+            Durability.USUAL_FEW_NODES,
+            Durability.USUAL_WEIGHT_OF_A_PIECE);
+    var made =
+        new NodeMonitor(
+            replica.context(term, replica.cluster.rulebook()), journal, durability, wire);
+    standing = Optional.empty();
+    store = Optional.of(durability.store());
+    keyRoom = made.keyRoomIn(replica.heap);
+    made.reportKeyRoom(replica.heap, room -> keyRoom = room);
+    made.reportTo(now -> standing = Optional.of(now));
+    return made;
+  }
+
+  /** The store of the last monitor. Any thread may read it, and is told if it has been closed. */
+  Optional<StateStore> store() {
+    return store;
+  }
+
+  /** Empty until the monitor has heard from the verdict log. */
+  Optional<Standing> standing() {
+    return running().flatMap(_ -> standing);
+  }
+
+  /** Why the monitor has no room for these batches after that position, if that is so. */
+  Optional<String> whyNoRoom(List<Batch> more, Position saved) {
+    return whyNoRoomIn(keyRoom, more, saved);
+  }
+
+  static Optional<String> whyNoRoomIn(KeyRoom room, List<Batch> more, Position saved) {
+    return more.stream().filter(it -> it.next().isAfter(saved)).allMatch(room::admits)
+        ? Optional.empty()
+        : Optional.of(
+            ("it has no room for more keys of its states: over %d are set. Turn keys off; send an empty"
+                    + " epoch with \"restate\"; or restart its processes with a larger -Xmx")
+                .formatted(room.mostKeys()));
+  }
+
+  /** What is open, once it has recovered. For the monitor's own thread. */
+  Optional<PendingInstances> pending() {
+    return running().flatMap(NodeMonitor::pending);
+  }
+
+  /** See {@link obligo.verdicts.LoggedGap#extendTo}. For the monitor's own thread. */
+  long logGapBefore(long end) {
+    return running().map(monitor -> monitor.logGapBefore(end)).orElse(0L);
+  }
+
+  /** What the state store says of an open instance. For the monitor's own thread. */
+  Recollection recall(String rule, long epoch, int index) {
+    return running()
+        .flatMap(monitor -> monitor.recall(rule, epoch, index))
+        .map(row -> Recollection.of(row, replica.cluster.offset()))
+        .orElse(Recollection.NONE);
+  }
+
+  private Optional<NodeMonitor> running() {
+    return replica.monitors.monitor().map(NodeMonitor.class::cast);
+  }
+}
