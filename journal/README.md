@@ -4,7 +4,7 @@ Each entry records one decision, run or bug: what the problem was, what was trie
 
 Entries about bugs are in [bugs/](bugs). The README's [known issues](../README.md#known-issues) link to those that are still open.
 
-In these entries, the *old core* is the [default core](../docs/cores.md). The *contract* is what Obligo [promises](../docs/promises.md) its clients. A *prototype* is a small program that was written to try a design, and was not kept.
+In these entries, the *old core* or *default core* is the module `monitor`, which [has been deleted](the-switch.md), and the *new core* is `engine`. The *contract* is what Obligo [promises](../docs/promises.md) its clients. A *prototype* is a small program that was written to try a design, and was not kept.
 
 ## Rules and their logic
 
@@ -26,7 +26,7 @@ In these entries, the *old core* is the [default core](../docs/cores.md). The *c
 - [Limits at ingest, and bounded evidence](limits-at-ingest.md)
 - [One ledger's clock, and the first epoch](one-ledgers-clock.md)
 
-## The default core
+## The old core
 
 - [The first version, and later ones against it](first-version.md)
 - [Obligations, routers and settlers](obligations-and-routers.md)

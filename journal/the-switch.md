@@ -1,28 +1,32 @@
-# Making the new core the default, and deleting the old one
+# One core
 
-This has been tried and not landed, because [some old tests fail](old-tests-on-the-new-core.md) on the new core. The trial removed about 41,000 lines.
+**The last commit with the old core, the module `monitor`, is `2ac8620d`.**
 
-## First commit: the default
+## The problem
 
-- Set `Core.DEFAULT` to `NEW`. `DeploymentFile` must then leave `core` out when it is the default, and not when it is `old`. Folders are [taken over](taking-over-a-cluster-of-the-old-core.md#the-label) by themselves.
-- The upgrade step: journals are not trimmed until the old instances are decided or stored, and a long rule that the store does not take holds back all journals. `check --plan` names those.
+By default Obligo refused five of its manual's thirteen recipes, could not add a node, and was minutes late with deadlines of days. Every fix was made twice, and every test of a cluster ran twice.
+Twice we [waited](the-choice-of-core.md) for the new core to be nowhere worse, and the effort went into both. So this time the switch came first, and its regressions were closed afterwards.
 
-## Second commit: the deletion
+## What became of what
 
-| what | becomes of it |
+| what | became of it |
 | --- | --- |
-| `monitor`, `Core`, `CoreOption`, `--core`, `NodeCore`, `OldNodeCore`, `RouterThreads`, `OldOutlines`, `Attribution`, `TrafficCounts`, `tools/compare-subformulas` | deleted |
-| `UpgradeTest`, `Fault.Upgrade`, each `@OldCoreOnly` test and each `ON_OLD_CORE` block | deleted |
-| `Travel`, `/v1/inquiries/subformulas`, the member `subformulas` of a story | deleted, with an upgrade step |
-| `Budget` | a record in `backtest`, of a heap and `workAStep` |
-| `TrafficListener` | `SessionMeter` |
-| `ProcessHeap`, `HeapShare` | they lose the charges, and the shares that nobody reads |
-| `WorkloadFolder.load`, `Amendment.of` | they take every form |
-| `patience_percent`, `relay`, `rendezvous`, `subformulas`, `history_events`, `lag_epochs`, `router_threads` | every stored deployment file has them. So the file gets version 4, and they and `core` are dropped as one is read. Their options of `bench` and `simulate` go, with an upgrade step |
-| `Format.MONITOR_PACKETS` | deleted, with the golden folders of versions 17 and 18. `FormatTest` needs that of version 15 |
+| `monitor`, `Core`, `NodeCore`, `RouterThreads`, the old outlines and attribution of traffic, `Format.MONITOR_PACKETS` | deleted. Packets were never stored |
+| `Budget` | a record in `backtest`, of a heap and the work of a step |
+| `ProcessHeap`, `HeapShare` | they lost the charges, and eight shares that nobody read |
+| seven members of `tuning`, and `core` | the deployment file has version 4, and they are dropped as a file is read |
+| `Travel`, `/v1/inquiries/subformulas`, `subformulas` in a story | deleted, with an upgrade step |
+| `migration`, the formats of the old checkpoints, `formerDigest`, the words "new core" in the digest | kept for ever, since stored folders need them |
+| the fault check's `switch` | `upgrade`, which begins on the release that `--released` names |
 
-`Trouble` must go on throwing the dice for the settings that it no longer chooses, or every pinned seed gets other faults. The fault check's `roll` must change a setting that still has an effect.
+## Choices
 
-## Third commit: the docs
+- **`--core new` is still accepted**, by one hidden option, and `--core old` is refused with the way out. The released manual told users to type it, and to break their scripts would gain them nothing.
+- **An upgrade does not ask.** To refuse until a flag is given would have stopped every supervised process after an install. The process logs that it has taken its folder over for good, and the upgrade steps begin with a backup.
+- **`Trouble` still throws the dice** for the settings that it no longer chooses. Otherwise every pinned seed would have other faults, and would no longer test its bug.
 
-Rewrite journal/mechanisms/default-core.md from [the layout](new-core-layout.md), and the heap in journal/mechanisms/limits-and-heap.md from journal/mechanisms/new-core-keys-and-heaps.md. Keep the former's sections on the literature, lost links and exactly one verdict.
+## What it found
+
+A process's count of `obligations` was always 0 on the new core, since only the old one called the counter. It now counts the rows that an owner asks.
+
+The simulator's modes named `rendezvous` force none, since no setting does. They differ from the others only in their rules.

@@ -1,6 +1,6 @@
 # H3: a rule of `on epoch` with a long window killed the log's leader
 
-**Still open.** A rule of `on epoch` gets no verdicts if the epochs that [wait for a far later one](../mechanisms/default-core.md#a-window-that-does-not-fit) do not fit in its hub's heap. At 3 GiB that takes a dense window of months, or of ten days with hundreds of such parts. `status` names it. A way round: [abandon](../../docs/changing-rules.md#giving-up-open-instances) the rule, or give the log a larger heap.
+**Gone with [the old core](../the-switch.md).** `HeavyGroupsTest.aRuleWithTooManyEpochsThatWaitForALaterOneIsJudged` guards against it. As it was last described: A rule of `on epoch` gets no verdicts if the epochs that [wait for a far later one](../mechanisms/default-core.md#a-window-that-does-not-fit) do not fit in its hub's heap. At 3 GiB that takes a dense window of months, or of ten days with hundreds of such parts. `status` names it. A way round: [abandon](../../docs/changing-rules.md#giving-up-open-instances) the rule, or give the log a larger heap.
 
 Found by the review of `79f4c43`.
 
@@ -35,7 +35,7 @@ Slicing began at first when the block filled the room. A real hub with 200 MiB d
 and forgets it. `HeavyGroupsTest.aRuleWhoseAtomsChangeTooOftenEvenForSlicesIsJudged` failed before. `FormulaHistoryTest` holds a history to a timeline of all the answers, after every slice of random formulas. It passed
 with 200,000 seeds, and runs 1,000. Rules of `on start` are now sliced too.
 
-**Still open.** Epochs that wait for a far later one must be kept by anything that reads each epoch once: in `always[0,n] (a implies eventually[n,n] b)`, where each `a` was. They are packed as bits, but one such set at a time is
+**Gone with [the old core](../the-switch.md).** `HeavyGroupsTest.aRuleWithTooManyEpochsThatWaitForALaterOneIsJudged` guards against it. As it was last described: Epochs that wait for a far later one must be kept by anything that reads each epoch once: in `always[0,n] (a implies eventually[n,n] b)`, where each `a` was. They are packed as bits, but one such set at a time is
 unpacked to be judged, and charged at 16 bytes a run. If that is over the share, the rule is stuck as before. By calculation that takes 50 million runs at 3 GiB, which is four months, or some ten days with the
 hundreds of such parts that a formula may have. `aRuleWithTooManyEpochsThatWaitForALaterOneIsJudged` is expected to fail. At first it looked only at the first instance, which is judged before its block is sliced, and so it passed. A second reader for each such part would need no room, and was not tried.
 To refuse such rules would also refuse the sparse ones of the same shape, which fit.

@@ -1,6 +1,6 @@
 # H53: a small hub died of the counts that larger nodes sent it
 
-**Still open.** A hub has no share for the encoded messages of its nodes, which only their heaps bound. One whose heap is much smaller than theirs may run out of it when many send the counts of many open instances at once. No crash has been seen since it gives back the decoded counts. A way round: give the log a heap like the nodes'.
+**Gone with [the old core](../the-switch.md).** `HotKeyAtAHubTest.theCountsOfNodesWithLargerHeapsDoNotFillTheHubs` guards against it. As it was last described: A hub has no share for the encoded messages of its nodes, which only their heaps bound. One whose heap is much smaller than theirs may run out of it when many send the counts of many open instances at once. No crash has been seen since it gives back the decoded counts. A way round: give the log a heap like the nodes'.
 
 Found by a tester of the fix for [H51](h51-counts-waited-for-their-round.md), on real processes.
 
@@ -16,5 +16,5 @@ The first answers of a message are kept, and an obligation's own counts are not 
 
 **Cost.** What is given back is asked and sent again, perhaps several times, so those verdicts are later and take more traffic. The tester's came within 80 s of the burst. While an overload lasts, some may not get through at all ([P48](p48-what-a-hub-gives-back-loses-its-place.md)).
 
-**Still open.** The encoded messages have no share, and a stream keeps the buffer in which it joined its longest. `HotKeyAtAHubTest.theCountsOfNodesWithLargerHeapsDoNotFillTheHubs` weighs the whole hub, which grew by 37 MB and now grows by 20.
+**Gone with [the old core](../the-switch.md).** `HotKeyAtAHubTest.theCountsOfNodesWithLargerHeapsDoNotFillTheHubs` guards against it. As it was last described: The encoded messages have no share, and a stream keeps the buffer in which it joined its longest. `HotKeyAtAHubTest.theCountsOfNodesWithLargerHeapsDoNotFillTheHubs` weighs the whole hub, which grew by 37 MB and now grows by 20.
 About half of that is encoded messages, and a quarter is the tables of its rendezvous. A bound needs the sender to know how long a message its hub can take, which is a change of the protocol.

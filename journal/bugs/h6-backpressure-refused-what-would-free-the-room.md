@@ -1,6 +1,6 @@
 # H6, and the second half of U11: backpressure refused the epochs that would free the room
 
-**Still open.** A full node still takes all that a hub has accepted for it, if more slowly, which can overfill a small heap after a pause. A burst at a peer that is half full can be seconds late, since it waits for credit. A way round: a larger heap.
+**Gone with [the old core](../the-switch.md).** `BacklogTest.norDoesAHubWithWhatItTookMeanwhile` guards against it. As it was last described: A full node still takes all that a hub has accepted for it, if more slowly, which can overfill a small heap after a pause. A burst at a peer that is half full can be seconds late, since it waits for credit. A way round: a larger heap.
 
 Found by the review of `79f4c43`.
 

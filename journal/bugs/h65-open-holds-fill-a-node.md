@@ -1,6 +1,6 @@
 # H65: open holds fill a node
 
-**Still open.** Under the default core, open instances that do not fit in memory take turns, so their verdicts can be minutes late. At several million for each GiB of heap the node refuses its ledger, and so all its rules stop until some are decided.
+**Gone with [the old core](../the-switch.md).** `DurablePathTest` guards against it. As it was last described: Under the default core, open instances that do not fit in memory take turns, so their verdicts can be minutes late. At several million for each GiB of heap the node refuses its ledger, and so all its rules stop until some are decided.
 Use the new core, a larger heap, or more nodes. [The durable path](../the-durable-path.md) is the cure in the new core.
 
 **How it showed.** A till opened 2,000 holds of a week in each epoch, with heaps of 1 GiB. After 368,000 its ledger got 429 for good, and so none of its rules got verdicts.

@@ -1,6 +1,6 @@
 # P2: a failover with many open instances stalls other rules
 
-**Still open.** If a node's open instances do not fit in the process that takes over from its leader, they take turns in it, so their own verdicts can be minutes late. Those with windows of up to 600 epochs hold up its other rules until they end. A way round: bring the first process back, or give the others a larger heap.
+**Gone with [the old core](../the-switch.md).** `FailoverTest.norDoesAnOwnersWhoseSuccessorHasNoRoomForTheOldInstances` guards against it. As it was last described: If a node's open instances do not fit in the process that takes over from its leader, they take turns in it, so their own verdicts can be minutes late. Those with windows of up to 600 epochs hold up its other rules until they end. A way round: bring the first process back, or give the others a larger heap.
 
 Found by the review of `79f4c43`.
 
@@ -26,7 +26,7 @@ If a node really is away, a successor's recovery pauses for 2 s.
 Now, once its own room has been full for 2 s with inherited or evicted instances still unopened and [few instances ending](p21-a-backlog-that-was-draining-took-turns.md), instances whose deadlines are over 600 epochs away [take turns](u11-instances-with-no-deadline-held-up-other-rules.md), as those with none do.
 The quick rule is then at most 22 epochs behind: `FailoverTest.aSuccessorWithNoRoomKeepsUpWithNewEpochsAndJudgesTheOldInstancesInTurns` fails without this.
 
-**Still open.** That is half a fix. `norDoesAnOwnersWhoseSuccessorHasNoRoomForTheOldInstances` also wants the holds judged 3 s after their captures, and is expected to fail.
+**Gone with [the old core](../the-switch.md).** `FailoverTest.norDoesAnOwnersWhoseSuccessorHasNoRoomForTheOldInstances` guards against it. As it was last described: That is half a fix. `norDoesAnOwnersWhoseSuccessorHasNoRoomForTheOldInstances` also wants the holds judged 3 s after their captures, and is expected to fail.
 
 - An old instance is judged in its next turn, which in that test took up to 100 s. Before, those in memory were on time and the others had to wait for a deadline. To be on time, a settler would have to watch for instances that their owner has no room for.
 - Instances with windows of up to 600 epochs take no turns, and hold up new epochs until they end.

@@ -1,6 +1,6 @@
 # P40: a long silence fills a hub, and its other rules wait
 
-**Still open.** While a ledger is silent, the rules of `on epoch` that wait for it fill their hub in the end, and its other such rules then wait too. With 500 of them and 400 MiB, that took three hours' worth of epochs. A way round: end the silence as a gap, or give the log a larger heap.
+**Gone with [the old core](../the-switch.md).** `EpochRunsTest.andHoldUpNoRuleThatDoesNotReadIt` guards against it. As it was last described: While a ledger is silent, the rules of `on epoch` that wait for it fill their hub in the end, and its other such rules then wait too. With 500 of them and 400 MiB, that took three hours' worth of epochs. A way round: end the silence as a gap, or give the log a larger heap.
 
 Found by a tester of the fix for H55, on real processes.
 

@@ -1,6 +1,6 @@
 # P47: many small instances that wait for an absent node fill their owner
 
-**Still open.** While a ledger is silent, very many instances that wait for it, each with a window of up to 600 epochs and under 2,048 counts from other nodes, can fill their node's room. Its other rules then wait too. A way round: end the silence as a gap, or give the node a larger heap.
+**Gone with [the old core](../the-switch.md).** `MatchesDuringAnAbsenceTest.soDoTheyIfTheirWindowIsShort` guards against it. As it was last described: While a ledger is silent, very many instances that wait for it, each with a window of up to 600 epochs and under 2,048 counts from other nodes, can fill their node's room. Its other rules then wait too. A way round: end the silence as a gap, or give the node a larger heap.
 
 Found while writing the fix for [P27](p27-instances-that-waited-for-an-absent-node-kept-the-room.md), and shown in virtual time.
 

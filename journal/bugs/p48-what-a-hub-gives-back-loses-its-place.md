@@ -1,6 +1,6 @@
 # P48: what a hub gives back loses its place
 
-**Still open.** While nodes send a much smaller hub more counts than it keeps (H53), it gives the rest back to be asked again. Old instances then have no precedence, so some wait for as long as that lasts, and the backlog drains slowly. A way round: give the log a heap like the nodes'.
+**Gone with [the old core](../the-switch.md).** `HotKeyAtAHubTest.theOldestOfThemAreAnsweredWhileItLasts` guards against it. As it was last described: While nodes send a much smaller hub more counts than it keeps (H53), it gives the rest back to be asked again. Old instances then have no precedence, so some wait for as long as that lasts, and the backlog drains slowly. A way round: give the log a heap like the nodes'.
 
 Found by a reader of the fix for [H53](h53-counts-from-larger-heaps.md), and then shown in virtual time.
 

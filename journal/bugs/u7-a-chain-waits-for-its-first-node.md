@@ -1,6 +1,6 @@
 # U7: a chain that has travelled waits for its first node
 
-**Still open.** A chain that has travelled to its first node waits while that node is away, though the second could decide it. A way round: set `subformulas` to `NEVER`.
+**Gone with [the old core](../the-switch.md).** `ChainTest.aChainIsFinishedByItsSecondNode` guards against it. As it was last described: A chain that has travelled to its first node waits while that node is away, though the second could decide it. A way round: set `subformulas` to `NEVER`.
 
 Found by the review of `79f4c43`.
 

@@ -1,9 +1,10 @@
 # Inside the default core
 
+This core [has been deleted](../the-switch.md). [The layout](../new-core-layout.md) describes the one that runs. The sections on the literature, on lost links and on exactly one verdict hold of both.
+
 These notes describe commit `718aee42`. The [manual](../../README.md#the-manual) describes the present.
 
 This page is for somebody who wants to change Obligo. [Concepts](../../docs/concepts.md) defines epochs, instances and verdicts.
-After the list of modules, it describes the default core. The new core runs only [when asked for](../../docs/cores.md).
 
 ```
 ledger --batch--> NODE: journal --> owner --records--> HUB: one partition of the verdict log --> subscribers
@@ -33,7 +34,7 @@ Each depends only on those above it. `LayeringTest` checks the order, and what t
 | `verdicts` | the open instances, and how verdicts reach the log exactly once | no I/O, threads, clocks or unseeded randomness. The form of its records stays inside it |
 | `transport` | reliable streams and relays between monitors | no I/O, threads, clocks or unseeded randomness |
 | `protocol` | the new core's obligations, answers and codecs. Begin at `Answers` | the same |
-| `migration` | what the new core needs to [read the old core's checkpoints](../../docs/cores.md#switch) | the same. Its lowering and numbering never change |
+| `migration` | what the new core needs to read the old core's checkpoints | the same. Its lowering and numbering never change |
 | `engine` | the `Monitor` interface, and the [new core](../new-core-layout.md) with its [durable path](durable-path.md) | the same |
 | `monitor` | the default core: progression, obligations, answers and routing | no I/O, threads, clocks or unseeded randomness |
 | `storage` | journals, the verdict log and the control log, on Apache Ratis. Also the [state store](durable-path.md#replicas), on RocksDB | Both libraries and the files stay inside it |
