@@ -42,6 +42,7 @@ import obligo.node.deployment.Placement;
 import obligo.node.deployment.PortPlan;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.deployment.Settings;
+import obligo.node.deployment.Settings.JournalMode;
 import obligo.node.deployment.Timetable;
 import obligo.node.report.ClusterStatus;
 import obligo.node.report.ReportJson;
@@ -89,8 +90,12 @@ final class JitWarmup {
   JitWarmup(RuleSet whole, Settings settings, Size size, Duration limit) {
     this.untilNanos = System.nanoTime() + limit.toNanos();
     this.rules = Miniature.of(whole, size.nodes, size.rules);
+    // Its cluster is on one machine, and is new even if the real one was restored.
     this.settings =
         settings
+            .withJournal(
+                settings.journal() == JournalMode.SITES ? JournalMode.REPLICATED : settings.journal())
+            .withIncarnation("")
             .withClientTls(true)
             .withTimetable(Timetable.DEFAULT)
             .withLimits(IngestLimits.DEFAULT);
