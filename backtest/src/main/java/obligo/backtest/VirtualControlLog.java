@@ -11,6 +11,7 @@ import obligo.control.ControlAnswer;
 import obligo.control.ControlPosition;
 import obligo.control.ControlServer;
 import obligo.control.ControlState;
+import obligo.control.JournalEnd;
 import obligo.control.LossAcceptance;
 import obligo.control.PartitionReport;
 import obligo.control.Proposal;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** The control log of a {@link VirtualCluster}: its committed state, and its leaders' servers. */
 public final class VirtualControlLog {
   private static final long UNIX_SECONDS_AT_THE_START = 1_800_000_000;
+  private static final int ASK_AGAIN_MS = 1_000;
 
   private final VirtualTime time;
   private final Conditions conditions;
@@ -111,6 +113,18 @@ public final class VirtualControlLog {
     if (asked != null) {
       time.after(0, () -> asked.run(() -> asked.server.acceptLoss(request)));
     }
+  }
+
+  /** Asks for the end of a journal to be recorded, as its node does: each second until it is. */
+  public void endJournal(JournalEnd end) {
+    if (!hasRecorded(end)) {
+      running.forEach(each -> each.run(() -> each.server.endJournal(end, _ -> {})));
+      time.after(ASK_AGAIN_MS, () -> endJournal(end));
+    }
+  }
+
+  public boolean hasRecorded(JournalEnd end) {
+    return state.endsOf(end.node()).contains(end);
   }
 
   void amend(Proposal proposal, Consumer<Proposal.Outcome> done) {

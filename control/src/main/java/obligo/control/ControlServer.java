@@ -43,6 +43,9 @@ public final class ControlServer {
   private static final int CONFIRM_EVERY_MS = 1_000;
   private static final int MOST_CALLS_A_PARTITION = 16;
 
+  /** Whoever is refused asks again. So many make a command of about 200 KB. */
+  static final int MOST_NOTES = 16_384;
+
   private static final String BEHIND =
       "the control log lacks records that %s has had from it, so it was"
           + " lost or put back from a copy. It has halted. Put back its own folders, restore"
@@ -75,7 +78,10 @@ public final class ControlServer {
 
   private record Change(Proposal proposal, Consumer<Proposal.Outcome> done, long untilMs) {}
 
-  /** A record that somebody else has asked for. */
+  /**
+   * A record that somebody else has asked for. All that wait go into the next command, beside the
+   * grants and confirmations, so that no number of them delays a verdict.
+   */
   private record Note(
       ControlRecord record, Predicate<ControlState> isIn, Consumer<Optional<String>> done) {}
 
@@ -84,7 +90,7 @@ public final class ControlServer {
   private final Log log;
   private final LatestReports reports;
   private final Deque<Call> calls = new ArrayDeque<>();
-  private final Deque<Note> notes = new ArrayDeque<>();
+  private final List<Note> notes = new ArrayList<>();
   private final Backoff texts = new Backoff();
 
   /**
@@ -97,6 +103,10 @@ public final class ControlServer {
   private final long[] toConfirm;
 
   private ControlState state;
+
+  /** Kept, since every step needs it and a roster of many nodes is slow to compare. */
+  private boolean hasItsRoster;
+
   private boolean isAppending;
   private @Nullable Change change;
   private @Nullable LossAcceptance acceptance;
@@ -115,6 +125,7 @@ public final class ControlServer {
     this.roster = roster;
     this.nonce = nonce;
     this.log = log;
+    hasItsRoster = state.admits(roster);
     reports = new LatestReports(roster.partitions(), nowMs);
     toConfirm = new long[roster.partitions()];
   }
@@ -130,7 +141,7 @@ public final class ControlServer {
     if (report.isFirst()) {
       toConfirm[partition] = Math.max(toConfirm[partition], report.standing().commands());
     }
-    if (hasItsRoster() && isAhead(report)) {
+    if (hasItsRoster && isAhead(report)) {
       // It may only have been deposed, so it halts by a record, which then cannot commit.
       lossFound = BEHIND.formatted("partition " + report.partition());
     }
@@ -216,12 +227,23 @@ public final class ControlServer {
   }
 
   private void take(Note note) {
-    Optional<String> refusal = refusal().map(Refusal::reason);
-    if (refusal.isPresent() || note.isIn.test(state)) {
-      note.done.accept(refusal);
-    } else {
-      notes.add(note);
+    if (answerIfSettled(note)) {
+      return;
     }
+    if (notes.size() < MOST_NOTES) {
+      notes.add(note);
+    } else {
+      note.done.accept(Optional.of(BUSY.reason()));
+    }
+  }
+
+  private boolean answerIfSettled(Note note) {
+    Optional<String> refusal = refusal().map(Refusal::reason);
+    boolean isSettled = refusal.isPresent() || note.isIn.test(state);
+    if (isSettled) {
+      note.done.accept(refusal);
+    }
+    return isSettled;
   }
 
   /**
@@ -261,20 +283,21 @@ public final class ControlServer {
 
   private void committed(ControlState next) {
     lossFound = state.haltReason().isPresent() ? null : lossFound;
+    if (state.roster().isPresent() != next.roster().isPresent()) {
+      hasItsRoster = next.admits(roster);
+    }
     state = next;
     isAppending = false;
     if (change != null && change.proposal.base() != next.rulebook().version()) {
       endChange(outcomeOf(change.proposal));
     }
-    while (!notes.isEmpty() && notes.getFirst().isIn.test(next)) {
-      notes.removeFirst().done.accept(Optional.empty());
-    }
+    notes.removeIf(this::answerIfSettled);
     next.haltReason().ifPresent(reason -> endChange(new Proposal.Failed(reason)));
   }
 
   private List<ControlRecord> dueRecords(long nowMs) {
     List<ControlRecord> records = new ArrayList<>();
-    if (!hasItsRoster()) {
+    if (!hasItsRoster) {
       return records;
     } else if (state.haltReason().isPresent()) {
       if (acceptance != null && acceptance.present().isPresent()) {
@@ -285,9 +308,16 @@ public final class ControlServer {
       records.add(new ControlRecord.Halted(lossFound));
     } else if (state.roster().isEmpty()) {
       found(records);
-    } else if (!notes.isEmpty()) {
-      records.add(notes.getFirst().record);
-    } else if (acceptance != null) {
+    } else {
+      govern(nowMs, records);
+      notes.stream().map(Note::record).distinct().forEach(records::add);
+    }
+    return records;
+  }
+
+  /** What a log that is founded and sound does for the partitions. */
+  private void govern(long nowMs, List<ControlRecord> records) {
+    if (acceptance != null) {
       accept(acceptance, records);
     } else if (change != null && !isAwaitedByAHub()) {
       enactIfDue(change, nowMs, records);
@@ -297,7 +327,6 @@ public final class ControlServer {
       }
       confirmIfDue(nowMs, records);
     }
-    return records;
   }
 
   private boolean isAwaitedByAHub() {
@@ -507,7 +536,7 @@ public final class ControlServer {
   }
 
   private Optional<Refusal> refusal() {
-    if (!hasItsRoster()) {
+    if (!hasItsRoster) {
       return Optional.of(
           new Refusal(
               "the control log was founded with other seats than the deployment file now gives."
@@ -524,10 +553,6 @@ public final class ControlServer {
               state.rulebook().version() + 1));
     }
     return state.haltReason().map(reason -> new Refusal(reason, 0));
-  }
-
-  private boolean hasItsRoster() {
-    return state.roster().map(roster::equals).orElse(true);
   }
 
   private boolean isAhead(PartitionReport report) {

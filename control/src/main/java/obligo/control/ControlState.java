@@ -2,7 +2,9 @@ package obligo.control;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import obligo.control.ControlRecord.Confirmed;
@@ -40,6 +42,9 @@ public final class ControlState {
 
   private final List<RuleVersion> versions = new ArrayList<>();
 
+  /** By node, oldest first. The lists never change, so states share them. */
+  private final Map<Integer, List<JournalEnd>> ends = new HashMap<>();
+
   /** By partition. */
   private final List<PartitionAccount> accounts = new ArrayList<>();
 
@@ -61,6 +66,7 @@ public final class ControlState {
   private ControlState(ControlState before) {
     lasting.addAll(before.lasting);
     versions.addAll(before.versions);
+    ends.putAll(before.ends);
     accounts.addAll(before.accounts);
     reopened = before.reopened;
     recent.addAll(before.recent);
@@ -150,6 +156,11 @@ public final class ControlState {
     return Optional.ofNullable(roster);
   }
 
+  /** Whether it was founded with that roster, or has yet to be founded. */
+  boolean admits(Roster other) {
+    return roster == null || roster.equals(other);
+  }
+
   /** Why the log takes no more records, for an operator. */
   public Optional<String> haltReason() {
     return Optional.ofNullable(haltReason);
@@ -168,10 +179,7 @@ public final class ControlState {
 
   /** Oldest first. */
   public List<JournalEnd> endsOf(int node) {
-    return lasting.stream()
-        .flatMap(it -> it instanceof JournalEnded ended ? Stream.of(ended.end()) : Stream.empty())
-        .filter(end -> end.node() == node)
-        .toList();
+    return ends.getOrDefault(node, List.of());
   }
 
   /** All that were ever lost with a site. */
@@ -251,7 +259,11 @@ public final class ControlState {
         accounts.set(
             partition, new PartitionAccount(grant, accountOf(partition).confirmed(), loss));
       }
-      case SiteLost _, JournalEnded _ -> lasting.add(record);
+      case SiteLost _ -> lasting.add(record);
+      case JournalEnded(JournalEnd end) -> {
+        ends.put(end.node(), Stream.concat(endsOf(end.node()).stream(), Stream.of(end)).toList());
+        lasting.add(record);
+      }
       case Reopened again -> {
         reopened = again;
         haltReason = null;

@@ -12,8 +12,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ScheduledFuture;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -34,7 +32,6 @@ import obligo.node.report.Diagnosis;
 import obligo.node.report.Trouble;
 import obligo.storage.ControlLog;
 import obligo.storage.Leadership;
-import obligo.storage.SerialThread;
 import obligo.storage.Store;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,8 +50,7 @@ public final class ControlReplica implements AutoCloseable {
 
   private static final long ORIGIN_NANOS = System.nanoTime();
 
-  private final ScheduledThreadPoolExecutor thread =
-      new SerialThread(Thread.ofPlatform().name("control log").daemon());
+  private final ControlThread thread = new ControlThread(ControlReplica::nowMs);
   private final Roster roster;
   private final RollCall rollCall;
   private final boolean isRestored;
@@ -66,14 +62,12 @@ public final class ControlReplica implements AutoCloseable {
   private final Map<String, ControlPosition> shownEarly = new HashMap<>();
   private OptionalLong termLed = OptionalLong.empty();
   private @Nullable ControlServer server;
-  private @Nullable ScheduledFuture<?> alarm;
 
   ControlReplica(
       Roster roster, Rulebook first, Store store, RollCall rollCall, boolean isRestored) {
     this.rollCall = rollCall;
     this.isRestored = isRestored;
     this.roster = roster;
-    thread.setRemoveOnCancelPolicy(true);
     log.complete(store.openControlLog(roster.controlSeats(), first, new Terms()));
   }
 
@@ -165,7 +159,8 @@ public final class ControlReplica implements AutoCloseable {
         .or(
             () ->
                 Optional.of(Diagnosis.noLeader(Diagnosis.CONTROL_LOG))
-                    .filter(_ -> leaderSeat().isEmpty()));
+                    .filter(_ -> leaderSeat().isEmpty()))
+        .or(() -> thread.whyOverdue().map(Diagnosis::controlLogOverdue));
   }
 
   /** See {@link ControlServer#witnessed}. It does nothing unless this replica leads. */
@@ -182,7 +177,7 @@ public final class ControlReplica implements AutoCloseable {
 
   @Override
   public void close() {
-    thread.shutdown();
+    thread.close();
   }
 
   private <T> Optional<T> ask(BiConsumer<ControlServer, Consumer<T>> question) {
@@ -193,6 +188,9 @@ public final class ControlReplica implements AutoCloseable {
   }
 
   private <T> CompletableFuture<T> post(BiConsumer<ControlServer, Consumer<T>> question) {
+    if (thread.isFull()) {
+      return CompletableFuture.failedFuture(new IOException("the control log is too busy"));
+    }
     var answer = new CompletableFuture<T>();
     run(
         () -> {
@@ -218,16 +216,11 @@ public final class ControlReplica implements AutoCloseable {
   }
 
   private void step() {
-    if (alarm != null) {
-      alarm.cancel(false);
-    }
-    long dueMs = server == null ? Long.MAX_VALUE : server.step(nowMs());
-    if (dueMs != Long.MAX_VALUE) {
-      alarm = thread.schedule(() -> run(() -> {}), dueMs - nowMs(), TimeUnit.MILLISECONDS);
-    }
+    thread.setAlarm(server == null ? Long.MAX_VALUE : server.step(nowMs()), () -> run(() -> {}));
   }
 
   private void append(long term, byte[] command, Consumer<ControlState> whenCommitted) {
+    thread.beginCommit();
     // A command fails only with its term, of which the store then tells.
     var _ =
         log.join()
@@ -235,8 +228,15 @@ public final class ControlReplica implements AutoCloseable {
             .thenAccept(
                 state -> {
                   state.haltReason().ifPresent(why -> LOG.error("This cluster stops: {}", why));
-                  onceWitnessed(state, ROLL_CALL_MS, () -> whenCommitted.accept(state));
+                  onceWitnessed(state, ROLL_CALL_MS, () -> committed(term, state, whenCommitted));
                 });
+  }
+
+  private void committed(long term, ControlState state, Consumer<ControlState> whenCommitted) {
+    if (termLed.equals(OptionalLong.of(term))) {
+      thread.endCommit();
+    }
+    whenCommitted.accept(state);
   }
 
   private void onceWitnessed(ControlState state, int patienceMs, Runnable task) {
@@ -283,6 +283,7 @@ public final class ControlReplica implements AutoCloseable {
           () -> {
             termLed = OptionalLong.empty();
             server = null;
+            thread.endCommit();
             shownEarly.clear();
           });
     }

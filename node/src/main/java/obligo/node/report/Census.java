@@ -130,7 +130,8 @@ public final class Census {
   private boolean hearsTheControlLog(String seat) {
     ProcessReport report = reports.get(seat);
     return report != null
-        && report.troubles().stream().noneMatch(it -> it.subject().equals(Diagnosis.CONTROL_LOG));
+        && report.troubles().stream()
+            .noneMatch(it -> it.subject().equals(Diagnosis.CONTROL_LOG) && !it.has(Cause.BEHIND));
   }
 
   /** If a replica knows of no leader though there is one, the trouble is its process's. */

@@ -54,6 +54,10 @@ public final class Diagnosis {
             + " other's copy port");
   }
 
+  public static Trouble controlLogOverdue(String why) {
+    return Cause.BEHIND.of(CONTROL_LOG, "verdicts and new monitors wait for it, since " + why);
+  }
+
   private Optional<Trouble> of(String name, Lead lead) {
     long due = Math.max(lead.savedThrough(), lead.progressedThrough()) - stuckEpochs;
     String awaited =
@@ -67,7 +71,7 @@ public final class Diagnosis {
           Cause.LOG_OVERDUE.of(
               name,
               "its monitor waits for the verdict log. Its partition needs a leader that it can"
-                  + " reach on the monitoring port"));
+                  + " reach on the monitoring port, and the control log must answer that leader"));
     } else if (!awaited.isEmpty()) {
       return Optional.of(
           Cause.WAITING.of(name, "its instances wait for overdue answers from " + awaited));

@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import obligo.backtest.Conditions;
 import obligo.backtest.MemoryPartition;
+import obligo.control.JournalEnd;
 import obligo.engine.Tuning;
 import obligo.golden.KnownBug;
 import obligo.model.Verdict;
@@ -98,6 +100,22 @@ class GrantTest implements Conditions {
     assertPrompt(partition, 100);
     assertThat(cluster.virtual.whyHalted(1 - partition)).isPresent();
     assertThat(cluster.copy(1 - partition).logged()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {JournalEnd.CLOSE, 1})
+  void noVerdictIsLateThoughAThousandJournalsEndAtOnce(int loss) {
+    List<JournalEnd> ends =
+        IntStream.range(0, 1_000).mapToObj(node -> new JournalEnd(node, loss, 20)).toList();
+    assertPrompt(0, 20);
+
+    ends.forEach(cluster.virtual.control()::endJournal);
+    cluster.stopHub(1);
+    cluster.virtual.lead(hub(1, 1), 1);
+    assertPrompt(0, 20);
+
+    assertThat(ends).allMatch(cluster.virtual.control()::hasRecorded);
+    assertPrompt(1, 100);
   }
 
   /** It is tried at each point between two renewals. */
