@@ -8,6 +8,6 @@ Found by a model that tested the console in a browser at e2d2d397.
 
 **Fix.** The list has one order over all partitions, and a page goes on from a place in it. Where the log cannot tell when a verdict was logged, an instance counts if its window reaches into the period. Figures that are not known are removed or marked as a lower bound. The catalog has earlier descriptions. A text that is cut is no link.
 
-**Tests.** `ConsoleListsTest` compares the lists with the log in a browser. The pages of a process that is down, cut texts and the layout on a phone have no test.
+**Tests.** `ConsoleListsTest` compares the lists with the log in a browser. Cut texts have no test.
 
-**What is left.** The counts of Rules still begin again when a process of the log restarts. The page says so, and Broken counts from the log itself.
+[W213](w213-the-console.md) has what was found next.

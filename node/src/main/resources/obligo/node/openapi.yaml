@@ -182,6 +182,24 @@ paths:
         "503": {$ref: "#/components/responses/Later"}
         4XX: {$ref: "#/components/responses/Refused"}
 
+  /v1/inquiries/counts:
+    post:
+      operationId: inquireCounts
+      tags: [internal]
+      summary: A step of `counts`, for one partition's leader. Its form may change.
+      x-role: reader
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [partition]}
+            example: {partition: 0}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/RuleCounts"}}}}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
   /v1/inquiries/event:
     post:
       operationId: inquireEvent
@@ -402,7 +420,7 @@ paths:
   /v1/counts:
     get:
       operationId: counts
-      summary: Verdicts by rule, since each process of the log started. Up to two seconds old.
+      summary: All verdicts that were ever logged, by rule. Up to two seconds old.
       x-role: reader
       responses:
         "200": {description: The counts., content: {application/json: {schema: {$ref: "#/components/schemas/RuleCounts"}}}}
@@ -972,7 +990,7 @@ components:
       properties:
         version: {type: integer}
         rules: {type: object, additionalProperties: {$ref: "#/components/schemas/Counts"}}
-        missing: {$ref: "#/components/schemas/Texts", description: Processes whose counts are left out.}
+        missing: {$ref: "#/components/schemas/Texts", description: "What is left out, and why. If anything is, the counts are lower bounds."}
 
     Counts:
       type: object

@@ -3,6 +3,7 @@ package obligo.node;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.logging.Level;
 import obligo.golden.Installed;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 
@@ -41,6 +43,13 @@ final class Browser implements AutoCloseable {
     driver.get(url.toString());
   }
 
+  /** Shows a page of the console afresh. */
+  void go(Object page) {
+    run(
+        "history.replaceState(null, '', arguments[0]); dispatchEvent(new Event('hashchange'))",
+        page);
+  }
+
   String url() {
     return String.valueOf(driver.getCurrentUrl());
   }
@@ -67,6 +76,20 @@ final class Browser implements AutoCloseable {
 
   void click(String selector) {
     run("document.querySelector(arguments[0]).dispatchEvent(new MouseEvent('click'))", selector);
+  }
+
+  void pointAt(String selector) {
+    new Actions(driver).moveToElement(driver.findElement(By.cssSelector(selector))).perform();
+  }
+
+  /** How wide the page is on a screen of so many pixels. */
+  long widthOnAScreenOf(int pixels) {
+    driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", pixels, "height", 800, "deviceScaleFactor", 1, "mobile", true));
+    Object width = run("return document.documentElement.scrollWidth");
+    driver.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+    return Long.parseLong(String.valueOf(width));
   }
 
   void enter(String selector, String text) {

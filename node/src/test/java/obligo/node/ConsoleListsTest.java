@@ -67,7 +67,7 @@ class ConsoleListsTest {
     for (Object page = "#/broken/" + view;
         page != null;
         page = browser.run("return document.querySelector('.feed li > a.explain')?.hash")) {
-      go(page);
+      browser.go(page);
       browser.sees(".feed li", "broken");
       shown.addAll(browser.texts(".feed .event .pair a"));
     }
@@ -86,25 +86,40 @@ class ConsoleListsTest {
 
   @Test
   void aLongDeadlineThatHasJustPassedIsAmongTheLastMinutes() {
-    go("#/broken/last=15");
+    browser.go("#/broken/last=15");
     browser.sees(".banner h1", "120 broken and 0 undecided, in 1 rule");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"last=60", "last=all"})
+  void aLongDeadlineComesFirstThoughItsEventsAreTheOldest(String view) {
+    browser.go("#/broken/" + view);
+    browser.sees(".feed li:first-child", "held");
+    assertThat(browser.texts(".feed li.broken")).hasSize(100).allMatch(it -> it.contains("held"));
+  }
+
+  @Test
+  void rulesHasTheCountsOfALogWhoseProcessesHaveAllRestarted() {
+    browser.go("#/rules");
+    browser.sees("tbody tr", "sold01500");
+    browser.sees("tbody tr", "held01200");
   }
 
   @Test
   void theHeadlineCountsOnlyTheChosenRule() {
-    go("#/broken/rule=sold");
+    browser.go("#/broken/rule=sold");
     browser.sees(".banner h1", "150 broken");
   }
 
   @Test
   void theOverviewBeginsWithTheNewestOfAnyPartition() {
-    go("#/");
+    browser.go("#/");
     browser.sees(".feed li:first-child", "90071992547409.93");
   }
 
   @Test
   void theSameSearchIsMadeAgain() {
-    go("#/find/7");
+    browser.go("#/find/7");
     browser.sees(".blame li", "broken");
     browser.run("document.querySelector('main').replaceChildren()");
     browser.enter("#key", "7");
@@ -125,7 +140,7 @@ class ConsoleListsTest {
   }
 
   @Test
-  void aNestedFieldIsShownByItsPath() {
+  void aNestedFieldIsShownByItsPathAndAnAbsentOneNotAtAll() {
     assertThat(
             browser.run(
                 """
@@ -133,13 +148,7 @@ class ConsoleListsTest {
                   [...event({ type: "sale", shop: { name: "Zed" }, tip: null }).querySelectorAll(".pair")]
                     .map((pair) => pair.textContent));
                 """))
-        .isEqualTo(List.of("shop.nameZed", "tipnull"));
-  }
-
-  private void go(Object page) {
-    browser.run(
-        "history.replaceState(null, '', arguments[0]); dispatchEvent(new Event('hashchange'))",
-        page);
+        .isEqualTo(List.of("shop.nameZed"));
   }
 
   private static String events(String type, int from, int to) {

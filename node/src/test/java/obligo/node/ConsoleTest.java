@@ -226,6 +226,21 @@ class ConsoleTest {
   }
 
   @Test
+  void aRulesPageSaysThatItIsRemovedAndThatItsCountsArePartial() throws IOException {
+    try (var fake = new FullSizeFake()) {
+      fake.missing = List.of("partition 3");
+      signIn(fake.url());
+      browser.sees("#role", "reader");
+      browser.go("#/rule/rule_1");
+
+      browser.sees(".banner .chip", "removed");
+      browser.sees(".banner .complaint", "lack partition 3");
+      assertThat(browser.texts(".figure b")).containsExactly("≥ 1,000,000", "≥ 1", "≥ 0", "–");
+      browser.click("#sign-out");
+    }
+  }
+
+  @Test
   void whenItsCursorIsRefusedTheFeedSaysSoAndBeginsAgain() throws IOException {
     try (var fake = new FullSizeFake()) {
       fake.refuses.set(true);

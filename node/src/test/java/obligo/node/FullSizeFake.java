@@ -39,6 +39,9 @@ final class FullSizeFake implements AutoCloseable {
   /** Whether the next read of the log ends as one does that outlives a restore. */
   final AtomicBoolean refuses = new AtomicBoolean();
 
+  /** What the counts leave out. */
+  volatile List<String> missing = List.of();
+
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
 
@@ -133,16 +136,16 @@ final class FullSizeFake implements AutoCloseable {
 
   private static RuleCatalog.Entry rule(int n) {
     return new RuleCatalog.Entry(
-        "rule_" + n, "A hold is settled", Map.of("team", "t" + n % 50), false);
+        "rule_" + n, "A hold is settled", Map.of("team", "t" + n % 50), n == 1);
   }
 
-  private static RuleCounts counts() {
+  private RuleCounts counts() {
     return new RuleCounts(
         1,
         IntStream.range(0, RULES)
             .boxed()
             .collect(toMap(n -> "rule_" + n, n -> new Counts(1_000_000, n, 0))),
-        List.of());
+        missing);
   }
 
   private static String verdicts() {

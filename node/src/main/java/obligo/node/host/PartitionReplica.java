@@ -20,6 +20,7 @@ import obligo.node.deployment.Settings;
 import obligo.node.report.Activity;
 import obligo.node.report.Counts;
 import obligo.node.report.ProcessReport.Lead;
+import obligo.node.watch.RuleCounts;
 import obligo.node.watch.Stopwatch;
 import obligo.storage.LogPartition;
 import obligo.storage.ReplicaStatus;
@@ -34,6 +35,8 @@ public final class PartitionReplica extends Replica {
 
   /** How far back in each partition the console looks for verdicts that were not met. */
   private static final long RECENT_VERDICTS = 1_000_000;
+
+  private static final long COUNTING_NANOS = 500_000_000;
 
   private final LogPartition log;
   private final LogGrowth growth = new LogGrowth();
@@ -162,6 +165,13 @@ public final class PartitionReplica extends Replica {
     return tally.byRule();
   }
 
+  /** The verdicts of the whole partition. After a failover, a long log takes several calls. */
+  public RuleCounts counts() {
+    tend();
+    long untilNanos = System.nanoTime() + COUNTING_NANOS;
+    return tally.ofTheWholeLog(name(), () -> untilNanos - System.nanoTime() > 0);
+  }
+
   Activity.Output output() {
     tend();
     Counts counts = Counts.of(tally.totals());
@@ -224,6 +234,7 @@ public final class PartitionReplica extends Replica {
   }
 
   public LogGrowth growth() {
+    tend();
     return growth;
   }
 }

@@ -1,9 +1,6 @@
 package obligo.node.host;
 
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,18 +8,14 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import obligo.formats.VerdictBlock;
 import obligo.formats.VerdictFilter;
-import obligo.language.Rule;
-import obligo.language.Rulebook;
 import obligo.model.BadInput;
 import obligo.model.EpochOffset;
-import obligo.model.Reclaimable;
-import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 import obligo.node.report.Activity.Percentiles;
+import obligo.node.watch.RuleCounts;
 import obligo.node.watch.Stopwatch;
 import obligo.storage.LogPartition;
 import obligo.storage.StoredBlock;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,30 +25,22 @@ import org.slf4j.LoggerFactory;
  */
 final class VerdictCounter {
   private static final Logger LOG = LoggerFactory.getLogger(VerdictCounter.class);
-  private static final int KINDS = Verdict.values().length;
-  private static final int READ_BYTES = 1 << 20;
+  static final int READ_BYTES = 1 << 20;
   private static final long SUSPENDED = -1;
 
-  /**
-   * What the rules' numbers mean in one version.
-   *
-   * @param decidableAfter at {@code rule * KINDS + verdict}
-   */
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Tables(long[][] countsByRule, long[] decidableAfter) {}
-
   private final LogPartition log;
-  private final EpochOffset offset;
   private final Stopwatch stopwatch;
   private final AtomicLong next = new AtomicLong(SUSPENDED);
 
-  /** By a rule's name, a count for each verdict. All versions share them. */
-  private final Map<String, long[]> counts = new LinkedHashMap<>();
+  private final RuleTally proposed;
+  private final SkippedVerdicts skipped;
 
-  private final Map<Integer, Reclaimable<Tables>> tablesByVersion = new HashMap<>();
+  /** Where it last stopped reading. */
+  private long suspendedAt;
 
   VerdictCounter(LogPartition log, EpochOffset offset, Stopwatch stopwatch) {
-    this.offset = offset;
+    proposed = new RuleTally(offset);
+    skipped = new SkippedVerdicts(log, offset);
     this.log = log;
     this.stopwatch = stopwatch;
   }
@@ -71,7 +56,11 @@ final class VerdictCounter {
 
   /** Goes on from the log's end: what came before, another leader has counted. */
   synchronized void resume() {
-    next.compareAndSet(SUSPENDED, log.end());
+    if (next.get() == SUSPENDED) {
+      long end = log.end();
+      skipped.add(suspendedAt, end);
+      next.set(end);
+    }
   }
 
   /**
@@ -86,16 +75,19 @@ final class VerdictCounter {
         if (blocks.isEmpty()) {
           return;
         }
-        VerdictSink counter = counter(log.rulebook());
+        VerdictSink counter = proposed.counter(log.rulebook(), stopwatch::verdict);
         for (StoredBlock block : blocks) {
           int skip = (int) (next.getAndSet(block.end()) - block.first());
           if (log.wasProposedHere(block.first())) {
             stopwatch.beginBlock(block.end(), System.currentTimeMillis());
             new VerdictBlock(block.bytes()).select(skip, VerdictFilter.ALL).replay(counter);
+          } else {
+            skipped.add(block.first() + skip, block.end());
           }
         }
       }
     } catch (IOException | BadInput unreadable) {
+      skipped.add(next.get(), end);
       LOG.warn(
           "The metrics leave out {} verdicts: {}",
           end - next.getAndSet(end),
@@ -104,60 +96,37 @@ final class VerdictCounter {
     if (next.get() != SUSPENDED) {
       stopwatch.readTo(next.get());
       if (!log.wasProposedHere(next.get()) && !leads.getAsBoolean()) {
-        next.set(SUSPENDED);
+        suspendedAt = next.getAndSet(SUSPENDED);
       }
     }
   }
 
-  private VerdictSink counter(Rulebook rulebook) {
-    @Nullable Tables[] inUse = new Tables[rulebook.version()];
-    return (rule, _, epoch, _, verdict, _) -> {
-      Rulebook.Version version = rulebook.inForceAt(offset.internal(epoch));
-      Tables tables = inUse[version.number() - 1];
-      if (tables == null) {
-        tables = tablesOf(version);
-        inUse[version.number() - 1] = tables;
-      }
-      tables.countsByRule[rule][verdict.ordinal()]++;
-      long after = tables.decidableAfter[rule * KINDS + verdict.ordinal()];
-      if (after != Stopwatch.UNKNOWN) {
-        stopwatch.verdict(epoch + after);
-      }
-    };
-  }
-
-  private Tables tablesOf(Rulebook.Version version) {
-    return tablesByVersion
-        .computeIfAbsent(
-            version.number(), _ -> new Reclaimable<>(() -> tablesOf(version.ruleSet().rules())))
-        .get();
-  }
-
-  private Tables tablesOf(List<Rule> rules) {
-    return new Tables(
-        rules.stream()
-            .map(rule -> counts.computeIfAbsent(rule.name(), _ -> new long[KINDS]))
-            .toArray(long[][]::new),
-        Stopwatch.decidableAfter(rules));
-  }
-
-  /** A count for each verdict. */
+  /** Of those that it proposed: a count for each verdict. */
   synchronized long[] totals() {
-    long[] totals = new long[KINDS];
-    for (long[] counted : counts.values()) {
-      Arrays.setAll(totals, verdict -> totals[verdict] + counted[verdict]);
-    }
-    return totals;
+    return proposed.totals();
   }
 
+  /** The same by rule. */
   synchronized Map<String, long[]> byRule() {
-    Map<String, long[]> byRule = new LinkedHashMap<>();
-    counts.forEach(
-        (name, counted) -> {
-          if (Arrays.stream(counted).anyMatch(count -> count > 0)) {
-            byRule.put(name, counted.clone());
-          }
-        });
-    return byRule;
+    return proposed.byRule();
+  }
+
+  /**
+   * Of the whole partition, whoever led it. It reads for a while what others have proposed, and
+   * says so if some is left.
+   */
+  RuleCounts ofTheWholeLog(String name, BooleanSupplier mayGoOn) {
+    Optional<String> lack = skipped.count(mayGoOn);
+    if (next.get() == SUSPENDED) {
+      lack = Optional.of("its leader is only starting");
+    }
+    int version = log.rulebook().version();
+    return RuleCounts.sum(
+        List.of(
+            RuleCounts.of(version, byRule(), List.of()),
+            RuleCounts.of(
+                version,
+                skipped.byRule(),
+                lack.map(why -> "some of " + name + ", since " + why).stream().toList())));
   }
 }

@@ -46,7 +46,7 @@ public final class Api {
         new EventPosts(
             host, ingest, formats, new SourceLeaders(host, directory, peers, forwarding), metrics);
     Status status = new Status(host, directory, peers);
-    Overviews overviews = new Overviews(host, directory, peers, status);
+    Overviews overviews = new Overviews(host, directory, peers, leaders, status);
     var ruleNames = new RuleNames(host, overviews);
     Verdicts verdicts = new Verdicts(host, peers, ruleNames, directory.deployment().settings());
     var failures = new FailureLists(host.cluster(), leaders, ruleNames);
@@ -94,6 +94,7 @@ public final class Api {
             get("/v1/overview", READER, (request, _) -> overviews.overview(request)),
             get("/v1/catalog", READER, (request, _) -> overviews.catalog(request)),
             get("/v1/counts", READER, (request, _) -> overviews.counts(request)),
+            post(Inquiry.Counts.PATH, READER, (request, _) -> overviews.countsOfAPartition(request)),
             get("/v1/explain", READER, (request, _) -> explanations.explain(request)),
             get("/v1/instances", READER, (request, _) -> finder.find(request)),
             get("/v1/failures", READER, (request, _) -> failures.list(request)),

@@ -5,19 +5,20 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.language.Rulebook;
+import obligo.model.Layout;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Directory;
 import obligo.node.host.ControlReplica;
 import obligo.node.host.Depth;
 import obligo.node.host.Host;
 import obligo.node.host.PartitionReplica;
-import obligo.node.report.Counts;
+import obligo.node.inquiry.Inquiry;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.ReportJson;
 import obligo.node.watch.Look;
@@ -32,16 +33,19 @@ final class Overviews {
   private final Host host;
   private final Directory directory;
   private final Peers peers;
+  private final Leaders leaders;
   private final Status status;
   private final Trends history = new Trends();
   private final Recent overview = new Recent();
   private final Recent counts = new Recent();
   private final AnswerLimit catalogs = AnswerLimit.of("the catalog");
+  private final AnswerLimit counting = AnswerLimit.of("a partition's counts");
 
   /** These ask nobody, so two processes that ask each other cannot both wait for a turn. */
   private final AnswerLimit relayed = AnswerLimit.of("this process's part of the rules");
 
-  Overviews(Host host, Directory directory, Peers peers, Status status) {
+  Overviews(Host host, Directory directory, Peers peers, Leaders leaders, Status status) {
+    this.leaders = leaders;
     this.host = host;
     this.directory = directory;
     this.peers = peers;
@@ -53,10 +57,19 @@ final class Overviews {
   }
 
   void counts(Request request) throws IOException {
-    if (request.relayed()) {
-      relayed.json(request, () -> ReportJson.write(ownCounts()));
+    request.json(counts.get(() -> allCounts(request.token())));
+  }
+
+  void countsOfAPartition(Request request) throws IOException {
+    Inquiry.Counts asked = Records.parse(request, Inquiry.Counts.class);
+    int partition = asked.partition();
+    Records.requirePartition(partition, host.cluster());
+    Optional<PartitionReplica> led = host.partition(partition).filter(PartitionReplica::confirmLead);
+    if (led.isPresent()) {
+      counting.json(request, () -> ReportJson.write(led.get().counts()));
     } else {
-      request.json(counts.get(() -> allCounts(request.token())));
+      int hub = host.cluster().layout().hub(partition);
+      leaders.passOn(request, hub, ReportJson.write(asked), Leaders.INQUIRY_MS);
     }
   }
 
@@ -121,32 +134,24 @@ final class Overviews {
   }
 
   private RuleCounts allCounts(String token) {
-    List<CompletableFuture<RuleCounts>> parts =
-        logProcesses()
-            .map(
-                process ->
-                    CompletableFuture.supplyAsync(
-                        () ->
-                            peers
-                                .ask(process, "/v1/counts", token, RuleCounts.class)
-                                .orElse(new RuleCounts(0, Map.of(), List.of(process))),
-                        Thread::startVirtualThread))
-            .toList();
-    return RuleCounts.sum(parts.stream().map(CompletableFuture::join).toList());
+    Layout layout = host.cluster().layout();
+    List<Integer> all = IntStream.range(0, layout.partitions()).boxed().toList();
+    Map<Integer, RuleCounts> answers =
+        leaders.askEach(
+            all,
+            partition ->
+                leaders.ask(
+                    layout.hub(partition),
+                    Inquiry.Counts.PATH,
+                    new Inquiry.Counts(partition),
+                    token,
+                    RuleCounts.class));
+    return RuleCounts.sum(all.stream().map(it -> answers.getOrDefault(it, silent(it))).toList());
   }
 
-  private RuleCounts ownCounts() {
+  private static RuleCounts silent(int partition) {
     return new RuleCounts(
-        partitions()
-            .mapToInt(partition -> partition.log().rulebook().versions().size())
-            .max()
-            .orElse(0),
-        partitions()
-            .flatMap(partition -> partition.verdictsByRule().entrySet().stream())
-            .collect(
-                Collectors.toMap(
-                    Map.Entry::getKey, rule -> Counts.of(rule.getValue()), Counts::plus)),
-        List.of());
+        0, Map.of(), List.of("partition " + partition + ", since no leader of it answers"));
   }
 
   private Stream<PartitionReplica> partitions() {

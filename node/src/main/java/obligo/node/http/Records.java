@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import obligo.engine.durable.StoredSearch;
 import obligo.engine.explain.JournalAnswer.Span;
@@ -24,6 +25,7 @@ import obligo.formats.Json;
 import obligo.formats.Vocabulary;
 import obligo.language.Rule;
 import obligo.language.Rulebook;
+import obligo.model.EpochTimes;
 import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.SavedEpochs;
@@ -33,6 +35,7 @@ import obligo.node.host.HeldFields;
 import obligo.node.host.Host;
 import obligo.node.host.JournalReplica;
 import obligo.node.host.NodeSource;
+import obligo.node.host.LogGrowth;
 import obligo.node.host.PartitionReplica;
 import obligo.node.inquiry.EvidenceSearch;
 import obligo.node.inquiry.FailureSearch;
@@ -239,9 +242,7 @@ final class Records {
 
   void unmet(Request request) throws IOException {
     Inquiry.Unmet asked = parse(request, Inquiry.Unmet.class);
-    if (asked.partition() < 0 || asked.partition() >= cluster.layout().partitions()) {
-      throw Problem.notFound("there is no partition " + asked.partition());
-    }
+    requirePartition(asked.partition(), cluster);
     int hub = cluster.layout().hub(asked.partition());
     Optional<LogPartition> log = logOf(hub);
     if (log.isEmpty()) {
@@ -250,13 +251,22 @@ final class Records {
     }
     int limit = Math.clamp(asked.limit(), 1, MOST_HITS);
     var search = new FailureSearch(log.get(), vocabulary(), cluster.offset(), asked, limit);
+    LogGrowth growth = host.partition(asked.partition()).orElseThrow().growth();
+    Optional<EpochTimes> times = vocabulary().timetable();
     long recent =
-        vocabulary()
-            .timetable()
-            .map(times -> times.startMs(asked.from()))
-            .map(host.partition(asked.partition()).orElseThrow().growth()::firstLoggedSince)
-            .orElse(Long.MAX_VALUE);
-    read(mayGoOn -> request.prepareJson(ReportJson.write(search.run(recent, mayGoOn)))).send();
+        times.map(it -> growth.firstLoggedSince(it.startMs(asked.from()))).orElse(Long.MAX_VALUE);
+    LongUnaryOperator notLoggedBefore =
+        verdict ->
+            times.flatMap(it -> growth.notLoggedBeforeMs(verdict).map(it::epochAt)).orElse(0L);
+    read(mayGoOn ->
+            request.prepareJson(ReportJson.write(search.run(recent, notLoggedBefore, mayGoOn))))
+        .send();
+  }
+
+  static void requirePartition(int partition, Cluster cluster) {
+    if (partition < 0 || partition >= cluster.layout().partitions()) {
+      throw Problem.notFound("there is no partition " + partition);
+    }
   }
 
   private Findings.Event instancesOf(int node, Search.Hit hit, LogPartition log) {
@@ -340,7 +350,7 @@ final class Records {
     return cluster.vocabulary().widened(host.newestRules().schema(), cluster.seats().names());
   }
 
-  private static <I extends Record> I parse(Request request, Class<I> type) throws IOException {
+  static <I extends Record> I parse(Request request, Class<I> type) throws IOException {
     byte[] body =
         request.body(MAX_INQUIRY_BYTES, "an inquiry holds at most " + MAX_INQUIRY_BYTES + " bytes");
     request.memory().reserve(DECODED_BYTES_PER_BYTE * body.length);

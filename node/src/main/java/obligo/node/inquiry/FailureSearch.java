@@ -3,21 +3,26 @@ package obligo.node.inquiry;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import java.util.function.LongUnaryOperator;
 import obligo.formats.EventJson;
 import obligo.formats.VerdictBlock;
 import obligo.formats.VerdictJson;
 import obligo.formats.Vocabulary;
+import obligo.language.Rule;
 import obligo.language.Rulebook;
 import obligo.model.EpochOffset;
 import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
+import obligo.node.watch.Decidability;
 import obligo.storage.LogPartition;
 import obligo.storage.VerdictProbe;
 import org.jspecify.annotations.Nullable;
@@ -43,8 +48,10 @@ public final class FailureSearch {
   private final int limit;
   private final Map<String, Count> counts = new HashMap<>();
   private final NavigableSet<Logged> newest = new TreeSet<>(Comparator.comparing(Logged::place));
+  private final IdentityHashMap<Rule, Long> brokenAfter = new IdentityHashMap<>();
   private long counted;
   private long newestInChunk;
+  private long blockLoggedFrom;
   private boolean hasStoppedCounting;
 
   public FailureSearch(
@@ -56,8 +63,14 @@ public final class FailureSearch {
     this.limit = limit;
   }
 
-  /** The verdicts from the number {@code recent} on are known to have been logged in the period. */
-  public Failures run(long recent, BooleanSupplier mayGoOn) {
+  /**
+   * Searches, unless it runs out of time.
+   *
+   * @param recent the verdicts from this number on are known to have been logged in the period
+   * @param notLoggedBefore for a verdict's number, an epoch that had begun when it was logged
+   */
+  public Failures run(long recent, LongUnaryOperator notLoggedBefore, BooleanSupplier mayGoOn) {
+    LongConsumer atBlock = first -> blockLoggedFrom = notLoggedBefore.applyAsLong(first);
     var since = asked.byLog() ? new LoggedSince(log, asked.from(), recent, mayGoOn) : null;
     long floor = since == null ? 0 : since.floor();
     VerdictBlock.Stretches all =
@@ -66,9 +79,9 @@ public final class FailureSearch {
           return true;
         };
     long unread =
-        new LogScan(log, all, this::keep, mayGoOn).backward(this::probe, Long.MAX_VALUE, floor);
+        new LogScan(log, atBlock, all, this::keep, mayGoOn).backward(this::probe, Long.MAX_VALUE, floor);
     if (since != null && unread == 0 && since.oldestInDoubt() < asked.from()) {
-      unread = searchThoseInDoubt(since, mayGoOn);
+      unread = searchThoseInDoubt(since, atBlock, mayGoOn);
     }
     List<String> notes = new ArrayList<>();
     if (unread > 0) {
@@ -92,7 +105,7 @@ public final class FailureSearch {
         newest.reversed().stream().map(each -> shown(each, json)).toList(), rules, notes);
   }
 
-  private long searchThoseInDoubt(LoggedSince since, BooleanSupplier mayGoOn) {
+  private long searchThoseInDoubt(LoggedSince since, LongConsumer atBlock, BooleanSupplier mayGoOn) {
     var probe = new VerdictProbe(VerdictProbe.UNMET, since.oldestInDoubt(), asked.to());
     VerdictSink ifRecent =
         (rule, node, epoch, index, verdict, evidence) -> {
@@ -101,7 +114,7 @@ public final class FailureSearch {
             keep(rule, node, epoch, index, verdict, evidence);
           }
         };
-    return new LogScan(log, (_, _, _) -> true, ifRecent, mayGoOn).forward(probe, since.floor())
+    return new LogScan(log, atBlock, (_, _, _) -> true, ifRecent, mayGoOn).forward(probe, since.floor())
         ? 0
         : since.floor();
   }
@@ -135,12 +148,13 @@ public final class FailureSearch {
 
   private void keep(
       int rule, int node, long epoch, int index, Verdict verdict, @Nullable Evidence evidence) {
-    String name = versionAt(epoch).ruleSet().rules().get(rule).name();
+    Rule judged = versionAt(epoch).ruleSet().rules().get(rule);
+    String name = judged.name();
     Count count = counts.computeIfAbsent(name, _ -> new Count());
     count.broken += verdict == Verdict.BROKEN ? 1 : 0;
     count.undecided += verdict == Verdict.UNDECIDED ? 1 : 0;
     count.epoch = Math.max(count.epoch, epoch);
-    long rank = asked.byLog() ? newestInChunk : epoch;
+    long rank = asked.byLog() ? loggedFrom(judged, epoch, verdict) : epoch;
     count.rank = Math.max(count.rank, rank);
     counted++;
     if ((asked.rule().isEmpty() || asked.rule().equals(name))
@@ -156,6 +170,16 @@ public final class FailureSearch {
         newest.pollFirst();
       }
     }
+  }
+
+  /** The latest epoch that is known to have come before a verdict of this block was logged. */
+  private long loggedFrom(Rule rule, long epoch, Verdict verdict) {
+    long after =
+        verdict == Verdict.BROKEN
+            ? brokenAfter.computeIfAbsent(
+                rule, it -> Decidability.after(it.formula(), Verdict.BROKEN).orElse(0))
+            : 0;
+    return Math.max(epoch + after, Math.max(newestInChunk, blockLoggedFrom));
   }
 
   private Rulebook.Version versionAt(long epoch) {

@@ -80,6 +80,11 @@ public sealed interface Inquiry {
     public static final String PATH = "/v1/inquiries/unmet";
   }
 
+  /** To a partition, for its {@link obligo.node.watch.RuleCounts}. */
+  record Counts(int partition) {
+    public static final String PATH = "/v1/inquiries/counts";
+  }
+
   /**
    * To the partition of some nodes, for the verdicts whose evidence has a value. The answer is an
    * {@link EvidenceSearch.Result}.

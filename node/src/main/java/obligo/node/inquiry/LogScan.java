@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import obligo.formats.VerdictBlock;
 import obligo.model.Verdict;
@@ -18,10 +19,16 @@ import obligo.storage.VerdictProbe;
 /**
  * Reads the parts of a partition that its index does not rule out. The sink gets each of their
  * verdicts that is wanted, and of the probe's epochs and kinds, whatever its keys.
+ *
+ * @param atBlock is told the number of a block's first verdict before the block is read
  */
 record LogScan(
-    LogPartition log, VerdictBlock.Stretches wanted, VerdictSink sink, BooleanSupplier mayGoOn) {
+    LogPartition log, LongConsumer atBlock, VerdictBlock.Stretches wanted, VerdictSink sink, BooleanSupplier mayGoOn) {
   private static final int READ_BYTES = 256 << 10;
+
+  LogScan(LogPartition log, VerdictBlock.Stretches wanted, VerdictSink sink, BooleanSupplier mayGoOn) {
+    this(log, _ -> {}, wanted, sink, mayGoOn);
+  }
 
   /** Begins with the oldest part. Returns whether it has read them all. */
   boolean forward(VerdictProbe probe) {
@@ -99,6 +106,7 @@ record LogScan(
       List<StoredBlock> blocks = log.read(next, READ_BYTES);
       for (StoredBlock block : blocks) {
         if (block.first() < end) {
+          atBlock.accept(block.first());
           new VerdictBlock(block.bytes())
               .replay(
                   (node, epoch, kind) ->

@@ -6,13 +6,19 @@ import java.util.TreeMap;
 import obligo.node.report.Counts;
 
 /**
- * The answer to {@code GET /v1/counts}: verdicts by rule, as each process of the log has counted
- * them since it started.
+ * The answer to {@code GET /v1/counts}: all verdicts that were ever logged, by rule.
  *
- * @param version the newest that any of them knows
- * @param missing the processes that did not answer, whose counts are left out
+ * @param version the newest that any partition knows
+ * @param missing what is left out, and why. If anything is, the counts are lower bounds
  */
 public record RuleCounts(int version, Map<String, Counts> rules, List<String> missing) {
+  /** From each rule's count for each verdict. */
+  public static RuleCounts of(int version, Map<String, long[]> byRule, List<String> missing) {
+    Map<String, Counts> rules = new TreeMap<>();
+    byRule.forEach((rule, counts) -> rules.put(rule, Counts.of(counts)));
+    return new RuleCounts(version, rules, missing);
+  }
+
   public static RuleCounts sum(List<RuleCounts> parts) {
     Map<String, Counts> rules = new TreeMap<>();
     for (RuleCounts part : parts) {

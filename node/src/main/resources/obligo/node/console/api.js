@@ -4,7 +4,10 @@ const TOKEN = "obligo-token";
 // A partition that is still missing is named again before this is over.
 const MISSING_MS = 8000;
 const RETRY_MS = 1000;
+// A process that is paused or cut off refuses nothing, so only its silence shows it.
+const OVERDUE_MS = 7000;
 const SILENCE_MS = 15_000;
+const SILENT = `no answer for ${OVERDUE_MS / 1000} seconds`;
 const AT_RISK = /[\d.]{16}|0\.0{6}/;
 
 export class Refused extends Error {
@@ -22,13 +25,19 @@ export const session = {
   onRevoked: () => {},
 };
 
-async function request(path, signal) {
-  const headers = { Authorization: `Bearer ${session.token()}` };
+async function request(path, signal, more = {}) {
+  const headers = { ...more, Authorization: `Bearer ${session.token()}` };
   const response = await fetch(path, { headers, signal, cache: "no-store" });
   if (response.ok) return response;
   const problem = await response.json().catch(() => ({ detail: response.statusText }));
   if (response.status === 401) session.onRevoked();
   throw new Refused(response.status, problem.detail);
+}
+
+/** A verdict's only fractions are decimals, of which 7.50 is not to be shown as 7.5. */
+function asWritten(_, value, context) {
+  const written = typeof value === "number" && context?.source;
+  return written && String(value) !== written ? written : value;
 }
 
 /** An int has 64 bits and a decimal 18 digits, and a rounded one would name another payment. */
@@ -48,18 +57,37 @@ export async function get(path, signal) {
 
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
-/** Asks again and again until the signal, but not while the tab is hidden. The path may be a function. */
+/** Asks until an answer comes, or a refusal that asking again would not change. */
+export async function persist(path, signal, { onAnswer, onFailure }) {
+  while (!signal.aborted) {
+    const { answer, error } = await get(path, signal).then((answer) => ({ answer }), (error) => ({ error }));
+    if (!error) return onAnswer(answer);
+    const isFinal = error.status < 500 && error.status !== 429;
+    onFailure(error, isFinal);
+    if (isFinal) return;
+    await sleep(RETRY_MS);
+  }
+}
+
+/**
+ * Asks again and again until the signal, but not while the tab is hidden. The path may be a function,
+ * and so may the pause, of how long the answer took. An answer that is overdue is a failure until it comes.
+ */
 export async function poll(path, everyMs, signal, { onAnswer, onFailure }) {
   while (!signal.aborted) {
     let answered = false;
+    const beganMs = performance.now();
     if (!document.hidden) {
+      const overdue = setTimeout(() => signal.aborted || onFailure(new Error(SILENT)), OVERDUE_MS);
       const limited = AbortSignal.any([signal, AbortSignal.timeout(SILENCE_MS)]);
       await get(typeof path === "function" ? path() : path, limited)
         .then(onAnswer)
         .then(() => (answered = true))
-        .catch((error) => signal.aborted || onFailure(error));
+        .catch((error) => signal.aborted || onFailure(error.name === "TimeoutError" ? new Error(SILENT) : error));
+      clearTimeout(overdue);
     }
-    await sleep(answered ? everyMs : RETRY_MS);
+    const pauseMs = typeof everyMs === "function" ? everyMs(performance.now() - beganMs) : everyMs;
+    await sleep(answered ? pauseMs : RETRY_MS);
   }
 }
 
@@ -68,12 +96,18 @@ export async function follow(query, signal, { onVerdict, onState, onCursorRefuse
   let after = query.after;
   let recovery;
   while (!signal.aborted) {
+    // The process sends its cursor every two seconds if it has nothing else.
+    const silence = new AbortController();
+    let heardMs = performance.now();
+    const watch = setInterval(() => performance.now() - heardMs > OVERDUE_MS && silence.abort(), RETRY_MS);
     try {
       const parameters = new URLSearchParams({ ...query, after, follow: true });
-      const response = await request(`v1/verdicts?${parameters}`, signal);
+      const either = AbortSignal.any([signal, silence.signal]);
+      const response = await request(`v1/verdicts?${parameters}`, either, { Prefer: "progress" });
       onState("live");
       for await (const line of lines(response.body)) {
-        const verdict = parse(line);
+        heardMs = performance.now();
+        const verdict = JSON.parse(line, asWritten);
         if (verdict.status === 503) {
           onState(verdict.detail);
           clearTimeout(recovery);
@@ -82,13 +116,14 @@ export async function follow(query, signal, { onVerdict, onState, onCursorRefuse
         }
         if (verdict.status) throw new Refused(verdict.status, verdict.detail);
         after = verdict.cursor;
-        onVerdict(verdict);
+        if (verdict.rule) onVerdict(verdict);
       }
     } catch (error) {
       if (error.status === 410) return onCursorRefused(error.message);
       if (error.status === 400) return onState(error.message);
     } finally {
       clearTimeout(recovery);
+      clearInterval(watch);
     }
     onState("reconnecting");
     await sleep(RETRY_MS);

@@ -3,12 +3,13 @@
 import { catalog, poll } from "./api.js";
 import { address, card, html, show } from "./dom.js";
 import { verdictRow } from "./feed.js";
-import { counted, when, whole } from "./format.js";
+import { clock, counted, when, whole } from "./format.js";
 import { summary } from "./health.js";
+import { holding } from "./held.js";
 
-const EVERY_MS = 10_000;
-// A longer time may take each partition a second to read.
-const LONGER_EVERY_MS = 120_000;
+const EVERY_MS = 3000;
+// A long time may take each partition a second to read, so a slow search is repeated less often.
+const pauseAfter = (tookMs) => Math.min(120_000, EVERY_MS + 30 * tookMs);
 const LISTED = 100;
 const MINUTES = { "15 minutes": 15, hour: 60, day: 24 * 60, week: 7 * 24 * 60 };
 const USUAL_MINUTES = "60";
@@ -18,10 +19,10 @@ const USUAL_MINUTES = "60";
 const given = (view) => new URLSearchParams(Object.entries(view).filter(([, value]) => value));
 const addressOf = (view) => address("broken", given(view));
 
-/** A deadline of days breaks long after its event, so recent times go by when it was logged. */
+/** A deadline of days breaks long after its event, so only chosen times go by the event. */
 function queryOf({ last, since, until, by, rule, before }) {
-  const recent = last > 0 && { since: new Date(Date.now() - last * 60_000).toJSON(), by: "log" };
-  return { since, until, by, ...recent, rule, before };
+  const recent = last > 0 && { since: new Date(Date.now() - last * 60_000).toJSON() };
+  return { since, until, by: since || until ? by : "log", ...recent, rule, before };
 }
 
 function timeInput(name, label, time) {
@@ -90,11 +91,13 @@ function earlier(newest, query) {
   return html("li", html("a.explain", { href: addressOf({ ...query, before }) }, "Earlier ones"));
 }
 
-/** An empty list is no good news while verdicts wait. */
-function health(signal) {
+/** An empty list is no good news while verdicts wait. `onRecovery` is called before that warning goes. */
+function health(signal, onRecovery) {
   const line = html("p.complaint.health", { hidden: true });
-  function say({ level, text }) {
-    line.hidden = level === "well" || level === "closed";
+  async function say({ level, text }) {
+    const isWell = level === "well" || level === "closed";
+    if (isWell && !line.hidden) await onRecovery();
+    line.hidden = isWell;
     show(line, html("a", { href: "#/" }, `${text}. Recent verdicts may still be missing.`));
   }
   poll("v1/overview", EVERY_MS, signal, {
@@ -107,26 +110,33 @@ function health(signal) {
 export function brokenPage(signal, argument) {
   const view = Object.fromEntries(new URLSearchParams(argument));
   const banner = html("div.banner", { role: "status" }, "Reading the log…");
-  const [byRule, list] = [html("div.by-rule"), html("ol.feed", { "data-empty": "None." })];
+  const [byRule, list] = [html("div.by-rule"), html("ol.feed")];
   const allRules = view.rule && html("a.explain", { href: addressOf({ ...view, before: null, rule: null }) }, "All rules");
+  const held = holding(list, signal);
+  const title = view.rule ?? (queryOf(view).by ? "Newest first" : "Latest events first");
   const page = html(
     "div.page",
     banner,
-    health(signal),
-    html("div.halves", card("By rule", null, byRule), card(view.rule ?? "Newest first", allRules, list)),
+    health(signal, search),
+    html("div.halves", card("By rule", null, byRule), card(title, [held.sign, allRules], list)),
   );
 
   let asked;
+  let drawn;
+  let searching;
 
   async function onAnswer(answer) {
+    const [query, readAt] = [asked, html("span.where", `read at ${clock(Date.now())}`)];
     const rules = await catalog(Math.max(0, ...answer.newest.map((each) => each.version))).catch(() => new Map());
     page.classList.remove("stale");
-    show(banner, headline(answer, view.rule), answer.notes.map((note) => html("span.complaint", note)));
+    show(banner, headline(answer, view.rule), answer.notes.map((note) => html("span.complaint", note)), readAt);
     show(byRule, ruleTable(answer.rules, view, rules));
-    // Rows hold still under the pointer, or nobody could click one.
-    if (!list.matches(":has(li:hover), :focus-within")) {
-      show(list, answer.newest.map((each) => verdictRow(each, rules)), earlier(answer.newest, asked));
+    const rows = JSON.stringify(answer.newest, ["rule", "node", "epoch", "index", "rank"]);
+    if (rows !== drawn) {
+      drawn = rows;
+      held.update(() => show(list, answer.newest.map((each) => verdictRow(each, rules)), earlier(answer.newest, query)));
     }
+    list.dataset.empty = answer.notes.length > 0 ? "Not known." : "None.";
   }
 
   function onFailure(error) {
@@ -139,6 +149,19 @@ export function brokenPage(signal, argument) {
     return `v1/failures?${given({ ...asked, limit: LISTED })}`;
   }
 
+  /** Searches now, and then again and again. Resolves when the first search has ended. */
+  function search() {
+    if (!known.signal.aborted) return;
+    searching?.abort();
+    searching = new AbortController();
+    const { promise, resolve } = Promise.withResolvers();
+    poll(path, pauseAfter, AbortSignal.any([signal, searching.signal]), {
+      onAnswer: (answer) => onAnswer(answer).then(resolve),
+      onFailure: (error) => resolve(onFailure(error)),
+    });
+    return promise;
+  }
+
   const known = new AbortController();
   function begin(schema) {
     known.abort();
@@ -146,7 +169,7 @@ export function brokenPage(signal, argument) {
       if (!view.since && !view.until) view.last ??= view.before ? "all" : USUAL_MINUTES;
       banner.after(ranges(view));
     }
-    poll(path, view.last <= 60 ? EVERY_MS : LONGER_EVERY_MS, signal, { onAnswer, onFailure });
+    search();
   }
   poll("v1/schema", EVERY_MS, AbortSignal.any([signal, known.signal]), { onAnswer: begin, onFailure });
   return page;

@@ -58,11 +58,11 @@ export function instanceLink({ rule, node, epoch, index }, text) {
   return link("instance", new URLSearchParams(identity), text);
 }
 
-/** An event's fields. Each value leads to the other events that have it, unless it is cut. */
+/** An event's fields, but for those that it lacks. Each value leads to the other events that have it, unless it is cut. */
 export function event({ type, ...fields }) {
   const shown = (text) => (CUT.test(text) ? text : link("find", text));
   const field = ([name, value]) => html("span.pair", html("i", name), shown(String(value)));
-  return html("p.event", html("b", type), flattened(fields).map(field));
+  return html("p.event", html("b", type), flattened(fields).filter(([, value]) => value !== null).map(field));
 }
 
 /** A verdict's trigger has the field `shop.name` inside a member `shop`. */

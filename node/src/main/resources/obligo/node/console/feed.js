@@ -3,9 +3,11 @@
 import { catalog, follow, get } from "./api.js";
 import { card, event, html, instanceLink, link, show } from "./dom.js";
 import { when } from "./format.js";
+import { holding } from "./held.js";
 
 const SHOWN = 100;
 const DRAW_MS = 500;
+const ANY = { title: "Broken and undecided", ifNone: "Nothing was broken or undecided of late." };
 
 function description({ rule, version }, rules) {
   const known = rules.get(rule);
@@ -34,8 +36,9 @@ export function verdictRow(verdict, rules) {
 }
 
 /** A card that follows the log. The filter may name a rule or a node. */
-export function feed(signal, filter = {}) {
-  const list = html("ol.feed", { "data-empty": "Nothing was broken or undecided of late." });
+export function feed(signal, filter = {}, { title, ifNone } = ANY) {
+  const list = html("ol.feed");
+  const held = holding(list, signal);
   const state = html("span.state", "connecting");
   const pause = html("button", { type: "button", onclick: togglePause }, "Pause");
   const notice = html("p.reason", { role: "alert", hidden: true });
@@ -64,6 +67,7 @@ export function feed(signal, filter = {}) {
   function onState(word) {
     show(state, word);
     state.classList.toggle("live", word === "live");
+    list.dataset.empty = word === "live" ? ifNone : "Not known.";
   }
 
   // What is shown may have been undone, so it goes. The notice stays until the page is left.
@@ -76,15 +80,16 @@ export function feed(signal, filter = {}) {
     setTimeout(start, 2000);
   }
 
-  // Rows hold still under the pointer, or nobody could click one.
   async function draw() {
     trim();
     if (newest.length > 0 && undrawn < SHOWN) catchingUp = false;
-    if (paused || undrawn === 0 || list.matches(":has(li:hover), :focus-within")) return;
+    if (paused || undrawn === 0) return;
     undrawn = 0;
     rules = await catalog(Math.max(...newest.map((each) => each.version))).catch(() => rules);
-    trim();
-    show(list, newest.toReversed().map((verdict) => verdictRow(verdict, rules)));
+    held.update(() => {
+      trim();
+      show(list, newest.toReversed().map((verdict) => verdictRow(verdict, rules)));
+    });
   }
 
   async function start() {
@@ -97,5 +102,5 @@ export function feed(signal, filter = {}) {
   const timer = setInterval(draw, DRAW_MS);
   signal.addEventListener("abort", () => clearInterval(timer));
   start();
-  return card("Broken and undecided", [state, pause], [notice, list]);
+  return card(title, [held.sign, state, pause], [notice, list]);
 }

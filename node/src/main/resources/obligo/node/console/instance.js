@@ -1,6 +1,6 @@
 // One instance's story, and the search for the instances of a key such as a payment's id.
 
-import { get } from "./api.js";
+import { persist } from "./api.js";
 import { card, event, html, instanceLink, link, show } from "./dom.js";
 import { counted, when, whole } from "./format.js";
 import { relative, timeline } from "./timeline.js";
@@ -8,10 +8,11 @@ import { relative, timeline } from "./timeline.js";
 function answering(path, signal, title, draw) {
   const banner = (...parts) => html("div.banner", html("h1", title), parts);
   const page = html("div.page", banner(html("span.note", "Reading the journals…")));
-  get(path, signal).then(
-    (answer) => show(page, draw(answer), answer.notes.map((note) => html("p.note", note))),
-    (error) => show(page, banner(html("span.complaint", error.message))),
-  );
+  persist(path, signal, {
+    onAnswer: (answer) => show(page, draw(answer), answer.notes.map((note) => html("p.note", note))),
+    onFailure: (error, isFinal) =>
+      show(page, banner(html("span.complaint", error.message), !isFinal && html("span.note", "Trying again…"))),
+  });
   return page;
 }
 
@@ -36,9 +37,12 @@ function steps(story) {
     "How the formula shrank",
     story.steps_left_out > 0 && html("span.note", `${counted(story.steps_left_out, "step")} left out`),
     html(
-      "table.steps",
-      html("thead", html("tr", headings.map((heading) => html("th", heading)))),
-      html("tbody", story.steps.map((each) => step(each, story))),
+      "div.scrolling",
+      html(
+        "table.steps",
+        html("thead", html("tr", headings.map((heading) => html("th", heading)))),
+        html("tbody", story.steps.map((each) => step(each, story))),
+      ),
     ),
   );
 }
@@ -96,6 +100,7 @@ function found({ node, epoch, time, index, event: fields, instances }) {
 export function findPage(signal, key) {
   return answering(`v1/instances?${new URLSearchParams({ key })}`, signal, key, ({ events }) => [
     html("div.banner", html("h1", key), html("span.where", counted(events.length, "event"))),
+    key.trim() && key.trim() !== key && html("p.explain", link("find", key.trim(), "Find it without the spaces at its ends")),
     events.map(found),
   ]);
 }

@@ -72,6 +72,9 @@ function askForToken(complaint) {
 }
 
 async function signIn() {
+  if (/[^!-~]/.test(session.token())) {
+    return askForToken("This has a character that no token has, perhaps one that cannot be seen. Copy it again.");
+  }
   try {
     const { role } = await get("v1/role");
     if (role.startsWith("ledger:")) {
@@ -99,7 +102,7 @@ function arrive() {
 
 function find(event) {
   event.preventDefault();
-  const page = address("find", document.getElementById("key").value.trim());
+  const page = address("find", document.getElementById("key").value);
   if (location.hash === page) route();
   else location.hash = page;
 }

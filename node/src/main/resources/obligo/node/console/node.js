@@ -10,6 +10,12 @@ import { EVERY_MS, figure } from "./overview.js";
 
 const MOST_ROWS = 12;
 
+// A verdict names the node of its trigger, and not those that it asked.
+const OWN = {
+  title: "Broken and undecided, of its own events",
+  ifNone: "None of late. Other nodes' instances may have broken for want of its events: see Broken, and Explain.",
+};
+
 /** Rows are [who, instances]. */
 function ranking(title, rows, ifNone) {
   const most = rows.toSorted((a, b) => b[1] - a[1]).slice(0, MOST_ROWS);
@@ -63,5 +69,5 @@ export function nodePage(signal, name) {
     },
     onFailure: (error) => complain(error.message),
   });
-  return html("div.page", banner, tiles, html("div.halves", lists, feed(signal, { node: name })));
+  return html("div.page", banner, tiles, html("div.halves", lists, feed(signal, { node: name }, OWN)));
 }

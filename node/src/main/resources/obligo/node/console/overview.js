@@ -51,7 +51,7 @@ export function figure(name, value, remark) {
 function figures({ history, nodes, partitions }) {
   const now = history.at(-1) ?? {};
   const open = [...nodes, ...partitions].reduce((sum, owner) => sum + owner.open_instances, 0);
-  const partial = [...nodes, ...partitions].some((owner) => !owner.served_by);
+  const partial = [...nodes, ...partitions].some((owner) => owner.open_instances === null);
   const waiting = nodes.reduce((sum, node) => sum + node.waiting, 0);
   const perEvent = (bytes) => `${compact(bytes / now.events_per_s)} B`;
   return [

@@ -15,18 +15,20 @@ const COUNTS = Object.keys(NONE);
 function watchRules(signal, onRules, onFailure) {
   async function onAnswer(answer) {
     const counts = new Map(Object.entries(answer.rules));
+    const isPartial = answer.missing.length > 0;
     const rules = [...(await catalog(answer.version)).values()].map((rule) => {
       const labels = Object.entries(rule.labels).map(([name, value]) => `${name}=${value}`);
       const words = [rule.name, rule.description, ...labels].join(" ").toLowerCase();
-      return { ...rule, ...(counts.get(rule.name) ?? NONE), words };
+      return { ...rule, ...(counts.get(rule.name) ?? NONE), words, isPartial };
     });
-    const without = answer.missing.length > 0 ? `, without ${listed(answer.missing)}` : "";
-    onRules(rules, `counted since each process of the log last started${without}, so the log may have more`);
+    onRules(rules, isPartial ? html("span.complaint", `the counts lack ${listed(answer.missing)}`) : "all that the log has had");
   }
   poll("v1/counts", EVERY_MS, signal, { onAnswer, onFailure });
 }
 
-const brokenShare = (rule) => rule.broken / (rule.met + rule.broken + rule.undecided);
+const brokenShare = (rule) => (rule.isPartial ? NaN : rule.broken / (rule.met + rule.broken + rule.undecided));
+const count = (rule, kind) => (rule.isPartial ? "≥ " : "") + whole(rule[kind]);
+const removal = (rule) => rule.removed && html("span.chip", "removed");
 
 function row(rule) {
   return html(
@@ -34,11 +36,11 @@ function row(rule) {
     html(
       "td",
       html("b", link("rule", rule.name)),
-      rule.removed && html("span.chip", "removed"),
+      removal(rule),
       html("p.described", rule.description),
     ),
     html("td", pairs(rule.labels)),
-    COUNTS.map((kind) => html(`td.number.${rule[kind] > 0 ? kind : "zero"}`, whole(rule[kind]))),
+    COUNTS.map((kind) => html(`td.number.${rule[kind] > 0 ? kind : "zero"}`, count(rule, kind))),
     html("td.number", percent(brokenShare(rule))),
   );
 }
@@ -69,7 +71,7 @@ export function rulesPage(signal) {
     const terms = search.value.toLowerCase().split(" ");
     const found = view.rules.filter((rule) => terms.every((term) => rule.words.includes(term)));
     show(body, found.sort(ORDERS[view.order]).slice(0, view.rows).map(row));
-    show(facts, `${whole(found.length)} of ${counted(view.rules.length, "rule")} · ${view.remark}`);
+    show(facts, `${whole(found.length)} of ${counted(view.rules.length, "rule")} · `, view.remark);
     const direction = view.order === "rule" ? "ascending" : "descending";
     headings.forEach((th) => (th.ariaSort = th.textContent === view.order ? direction : null));
     more.hidden = found.length <= view.rows;
@@ -102,12 +104,12 @@ export function rulePage(signal, name) {
   function onRules(rules, remark) {
     const rule = rules.find((each) => each.name === name);
     if (!rule) return complain({ message: "There is no such rule." });
-    show(banner, html("h1", name), rule.description, pairs(rule.labels), html("span.where", remark));
+    show(banner, html("h1", name), removal(rule), rule.description, pairs(rule.labels), html("span.where", remark));
     show(
       tiles,
-      figure("Met", whole(rule.met)),
-      figure("Broken", whole(rule.broken)),
-      figure("Undecided", whole(rule.undecided)),
+      figure("Met", count(rule, "met")),
+      figure("Broken", count(rule, "broken")),
+      figure("Undecided", count(rule, "undecided")),
       figure("Broken share", percent(brokenShare(rule))),
     );
   }

@@ -1,10 +1,11 @@
 // An instance's epochs from left to right, with a lane for each obligation.
 
-import { html, link } from "./dom.js";
-import { whole } from "./format.js";
+import { event, html, link } from "./dom.js";
+import { counted, whole } from "./format.js";
 
 const MOST_LANES = 24;
 const MOST_MARKS = 200;
+const MOST_LISTED = 20;
 const MOST_TICKS = 12;
 
 export const relative = (epoch, own) => (epoch < own ? `−${own - epoch}` : `+${epoch - own}`);
@@ -30,18 +31,40 @@ function ruler([first, last]) {
   };
 }
 
-function matches(obligation, span) {
-  return obligation.matches.slice(0, MOST_MARKS).map((seen, place, all) => {
-    const title = `epoch ${seen.epoch}: ${seen.state ?? JSON.stringify(seen.event)}`;
-    if (!seen.state) return span("div.match", seen.epoch, seen.epoch, { title });
+const total = (matches) => matches.reduce((sum, seen) => sum + seen.count, 0);
+
+/** One for each epoch, with the number of its events if it has several. */
+function dots(matches, span) {
+  return [...Map.groupBy(matches, (seen) => seen.epoch)].slice(0, MOST_MARKS).map(([epoch, all]) => {
+    const title = `epoch ${epoch}: ${counted(total(all), "event")}`;
+    return span("div.match", epoch, epoch, { title, "data-count": total(all) > 1 ? whole(total(all)) : "" });
+  });
+}
+
+/** Dots can cover each other, so the events are written out too. */
+function listing(matches, own) {
+  const shown = matches.filter((seen) => seen.event).slice(0, MOST_LISTED);
+  const rest = total(matches) - shown.length;
+  return html(
+    "ul.matched",
+    shown.map((seen) => html("li", html("span.note.epochs", relative(seen.epoch, own)), event(seen.event))),
+    rest > 0 && html("li.note", shown.length > 0 ? `and ${counted(rest, "more event")}` : counted(rest, "event")),
+  );
+}
+
+function states(obligation, span) {
+  const all = obligation.matches.filter((seen) => seen.state);
+  return all.slice(0, MOST_MARKS).map((seen, place) => {
+    const title = `epoch ${seen.epoch}: ${seen.state}`;
     const through = all[place + 1] ? all[place + 1].epoch - 1 : obligation.answered_through;
     const kind = { on: "div.on", unknown: "div.gap" }[seen.state];
     return kind && span(kind, seen.epoch, Math.min(through, obligation.to ?? Infinity), { title });
   });
 }
 
-function lane(obligation, span, decided) {
+function lane(obligation, own, span, decided) {
   const { node, atom, from, to, answered_through: answered, unread, gaps } = obligation;
+  const events = obligation.matches.filter((seen) => !seen.state);
   return html(
     "div.lane",
     html(
@@ -58,8 +81,10 @@ function lane(obligation, span, decided) {
         span("div.answered", unread ? unread.to + 1 : from, Math.min(answered, to ?? answered)),
       gaps.map((gap) => span("div.gap", gap.from, gap.to)),
       decided(),
-      matches(obligation, span),
+      states(obligation, span),
+      dots(events, span),
     ),
+    events.length > 0 && listing(events, own),
   );
 }
 
@@ -95,7 +120,7 @@ export function timeline(story) {
       html("div.note", `epochs from its own, ${whole(story.epoch)}`),
       html("div.track", ticks(epochs, story.epoch, span), decided(html("span", story.outcome))),
     ),
-    lanes.slice(0, MOST_LANES).map((obligation) => lane(obligation, span, decided)),
+    lanes.slice(0, MOST_LANES).map((obligation) => lane(obligation, story.epoch, span, decided)),
     rest > 0 && html("p.note", `and ${rest} more obligations, which ./obligo explain lists`),
     html(
       "p.legend",

@@ -55,6 +55,7 @@ class LogSearchTest implements Archive.Repairs {
   @AutoClose private Archive archive;
   private LogPartition log;
   private int reads;
+  private long loggedLateFrom = Long.MAX_VALUE;
 
   @BeforeEach
   void fill(@TempDir Path root) throws IOException {
@@ -199,11 +200,23 @@ class LogSearchTest implements Archive.Repairs {
     assertThat(failures("late", 151, EPOCHS, true).newest()).isEmpty();
   }
 
+  @Test
+  void byTheLogAQuietPartitionsVerdictRanksByWhenItWasSeenToCome() throws IOException {
+    loggedLateFrom = log.end();
+    var block = new VerdictBlock.Builder();
+    block.accept(LATE, 0, 2, 0, Verdict.UNDECIDED, evidence(2));
+    archive.append(block.build(), 1);
+
+    assertThat(failures("", 0, EPOCHS, true).newest())
+        .extracting(Failures.Instance::rank)
+        .containsExactly(5_000L, 199L, 198L);
+  }
+
   private Failures failures(String rule, long from, long to, boolean byLog) {
     var asked = new Inquiry.Unmet(0, rule, from, to, byLog, 3, Failures.Place.AFTER_ALL);
     return Failures.NONE.plus(
         new FailureSearch(log, VOCABULARY, EpochOffset.NONE, asked, 3)
-            .run(Long.MAX_VALUE, () -> true),
+            .run(Long.MAX_VALUE, verdict -> verdict < loggedLateFrom ? 0 : 5_000, () -> true),
         3);
   }
 

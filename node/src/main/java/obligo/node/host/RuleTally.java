@@ -1,0 +1,93 @@
+package obligo.node.host;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import obligo.language.Rule;
+import obligo.language.Rulebook;
+import obligo.model.EpochOffset;
+import obligo.model.Reclaimable;
+import obligo.model.Verdict;
+import obligo.model.VerdictSink;
+import obligo.node.watch.Stopwatch;
+import org.jspecify.annotations.Nullable;
+
+/** Numbers of verdicts by rule. For one thread at a time. */
+final class RuleTally {
+  private static final int KINDS = Verdict.values().length;
+
+  /**
+   * What the rules' numbers mean in one version.
+   *
+   * @param decidableAfter at {@code rule * KINDS + verdict}
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Tables(long[][] countsByRule, long[] decidableAfter) {}
+
+  private final EpochOffset offset;
+
+  /** By a rule's name, a count for each verdict. All versions share them. */
+  private final Map<String, long[]> counts = new LinkedHashMap<>();
+
+  private final Map<Integer, Reclaimable<Tables>> tablesByVersion = new HashMap<>();
+
+  RuleTally(EpochOffset offset) {
+    this.offset = offset;
+  }
+
+  /** {@code decidableAt} is told of each verdict whose rule fixes when it became decidable. */
+  VerdictSink counter(Rulebook rulebook, LongConsumer decidableAt) {
+    @Nullable Tables[] inUse = new Tables[rulebook.version()];
+    return (rule, _, epoch, _, verdict, _) -> {
+      Rulebook.Version version = rulebook.inForceAt(offset.internal(epoch));
+      Tables tables = inUse[version.number() - 1];
+      if (tables == null) {
+        tables = tablesOf(version);
+        inUse[version.number() - 1] = tables;
+      }
+      tables.countsByRule[rule][verdict.ordinal()]++;
+      long after = tables.decidableAfter[rule * KINDS + verdict.ordinal()];
+      if (after != Stopwatch.UNKNOWN) {
+        decidableAt.accept(epoch + after);
+      }
+    };
+  }
+
+  private Tables tablesOf(Rulebook.Version version) {
+    return tablesByVersion
+        .computeIfAbsent(
+            version.number(), _ -> new Reclaimable<>(() -> tablesOf(version.ruleSet().rules())))
+        .get();
+  }
+
+  private Tables tablesOf(List<Rule> rules) {
+    return new Tables(
+        rules.stream()
+            .map(rule -> counts.computeIfAbsent(rule.name(), _ -> new long[KINDS]))
+            .toArray(long[][]::new),
+        Stopwatch.decidableAfter(rules));
+  }
+
+  /** A count for each verdict. */
+  long[] totals() {
+    long[] totals = new long[KINDS];
+    for (long[] counted : counts.values()) {
+      Arrays.setAll(totals, verdict -> totals[verdict] + counted[verdict]);
+    }
+    return totals;
+  }
+
+  Map<String, long[]> byRule() {
+    Map<String, long[]> byRule = new LinkedHashMap<>();
+    counts.forEach(
+        (name, counted) -> {
+          if (Arrays.stream(counted).anyMatch(count -> count > 0)) {
+            byRule.put(name, counted.clone());
+          }
+        });
+    return byRule;
+  }
+}

@@ -1,0 +1,194 @@
+package obligo.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import obligo.node.deployment.Settings;
+import obligo.node.deployment.Timetable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The console in a real browser, while rules break and processes fail. The process c serves it. */
+@Timeout(180)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class LiveConsoleTest {
+  private static final String RULES =
+      """
+      event sale(id: int, amount: decimal(2), tip: decimal(2)?, note: text?)
+      event paid(id: int, amount: decimal(2))
+      rule sold on s: sale at a expect sum[0,0](amount of paid(id == s.id) at here) >= 100
+      """;
+
+  @AutoClose private Browser browser;
+  @AutoClose private PausingProxy proxy;
+  @AutoClose private LocalServers cluster;
+  private long epoch;
+  private int sales;
+
+  @BeforeAll
+  void start(@TempDir Path folder) throws IOException {
+    browser = new Browser();
+    epoch = System.currentTimeMillis() / 100;
+    Settings settings = Settings.DEFAULT.withTimetable(new Timetable(epoch, 0, true));
+    cluster = new LocalServers(folder, settings, RULES).startAll();
+    proxy = new PausingProxy(cluster.deployment().process("c").url(settings));
+    send(
+        """
+        {'type':'sale','id':0,'amount':7.50,'note':' padded '},
+        {'type':'paid','id':0,'amount':3.25},{'type':'paid','id':0,'amount':4.75}""");
+    browser.open(proxy.url().resolve("/#token=" + cluster.token));
+    browser.sees("#role", "operator");
+  }
+
+  @Test
+  void theCountsOfRulesAreTheLogsAfterAFailoverAndARestart() {
+    cluster.stop("log-0");
+    breakARule();
+    seesTheLogsCount();
+    cluster.start("log-0");
+    cluster.awaitFirstSeats();
+    breakARule();
+
+    seesTheLogsCount();
+  }
+
+  private void seesTheLogsCount() {
+    String count = "\"broken\":" + (sales + 1);
+    Await.until(count, () -> cluster.get("c", "/v1/counts").body().replace(" ", "").contains(count));
+    browser.go("#/rule/sold");
+    browser.sees(".figure", "Broken" + (sales + 1));
+  }
+
+  @Test
+  void aChosenTimeThatWasClearShowsTheNextBreakSoon() {
+    browser.go("#/broken/since=" + Instant.ofEpochMilli(100 * epoch));
+    browser.sees(".banner", "No verdict is broken or undecidedread at ");
+
+    breakARule();
+
+    browser.sees(".banner h1", "1 broken");
+  }
+
+  @Test
+  void aListThatIsHeldUnderThePointerSaysSo() {
+    for (String page : List.of("#/broken", "#/")) {
+      browser.go(page);
+      browser.sees(".feed li:first-child", "id" + sales);
+      browser.pointAt(".feed li");
+      breakARule();
+      browser.sees(".held:not([hidden])", "newer ones wait");
+      assertThat(browser.texts(".feed li").getFirst()).contains("id" + (sales - 1));
+
+      browser.pointAt("#role");
+      browser.sees(".feed li:first-child", "id" + sales);
+      assertThat(browser.texts(".held:not([hidden])")).isEmpty();
+    }
+  }
+
+  @Test
+  void aPausedProcessIsNotCalledUpOrLive() {
+    browser.go("#/");
+    browser.sees(".state.live", "live");
+    browser.sees(".banner", "processes up");
+
+    proxy.pause();
+    try {
+      breakARule();
+      browser.sees(".banner", "This process does not answer");
+      browser.sees(".state", "reconnecting");
+    } finally {
+      proxy.resume();
+    }
+
+    browser.sees(".feed li:first-child", "id" + sales);
+    browser.sees(".banner", "processes up");
+    assertThat(browser.texts(".feed li")).hasSize(sales + 1);
+  }
+
+  @Test
+  void findAndBrokenGoOnOnceTheirProcessIsBack() {
+    browser.go("#/broken/last=1440");
+    browser.sees(".banner h1", (sales + 1) + " broken");
+    cluster.stop("c");
+    breakARule();
+    browser.sees(".banner h1", "The log was not read");
+    cluster.start("c");
+    browser.sees(".banner h1", (sales + 1) + " broken");
+
+    cluster.stop("c");
+    browser.go("#/find/" + sales);
+    browser.sees(".banner", "Trying again");
+    cluster.start("c");
+    browser.sees(".blame li", "broken");
+    cluster.awaitFirstSeats();
+  }
+
+  @Test
+  void aStoryHasEachMatchOfAnEpochAndFitsAPhone() {
+    browser.go("#/find/%20padded%20");
+    browser.sees(".blame li", "broken");
+    browser.click(".blame li a");
+
+    browser.sees(".matched", "amount3.25");
+    browser.sees(".matched", "amount4.75");
+    assertThat(browser.texts(".track .match[data-count='2']")).hasSize(1);
+    assertThat(browser.widthOnAScreenOf(390)).isEqualTo(390);
+  }
+
+  @Test
+  void findTakesAValueWithItsSpaces() {
+    browser.enter("#key", " padded ");
+
+    browser.sees(".blame li", "broken");
+  }
+
+  @Test
+  void theFeedShowsFieldsAsTheyWereSent() {
+    browser.go("#/node/a");
+
+    browser.sees(".feed li:last-child", "id0");
+    assertThat(browser.texts(".feed li:last-child .pair"))
+        .containsExactly("id0", "amount7.50", "note padded ");
+  }
+
+  @Test
+  void aNodeWithNoFailuresOfItsOwnIsNotClearedOfOthers() {
+    browser.go("#/node/b");
+
+    browser.sees(".card:has(.feed[data-empty*='may have broken'])", "of its own events");
+  }
+
+  @Test
+  void openInstancesAreExactInAHealthyCluster() {
+    browser.go("#/");
+
+    browser.sees(".figure", "Open instances0");
+  }
+
+  @Test
+  void aTokenWithAnUnseenCharacterIsExplained() {
+    browser.click("#sign-out");
+    browser.enter("#token", cluster.token + "\u200b");
+    browser.sees(".complaint", "a character that no token has");
+
+    browser.enter("#token", cluster.token);
+    browser.sees("nav:not([hidden])", "operator");
+  }
+
+  private void breakARule() {
+    send("{'type':'sale','id':%d,'amount':1}".formatted(++sales));
+  }
+
+  private void send(String events) {
+    var answer =
+        cluster.postToLeader("{'node':'a','epoch':%d,'events':[%s]}".formatted(epoch++, events));
+    assertThat(answer.statusCode()).as(answer.body()).isEqualTo(200);
+  }
+}
