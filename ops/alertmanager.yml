@@ -3,12 +3,13 @@
 route:
   receiver: nobody
   group_by: [alertname, rule]
-  # Keep this under a minute, which is the shortest that an alert of ./obligo alert lasts.
+  # Keep both well under a minute, which is the shortest that an alert of ./obligo alert lasts.
+  # Alertmanager looks at a group only so often, and pages nobody for what ends between two looks.
   group_wait: 10s
+  group_interval: 30s
   routes:
     - matchers: [alertname="ObligoWatchdog"]
       receiver: dead-mans-switch
-      group_interval: 30s
       repeat_interval: 30s
 
 receivers:

@@ -65,7 +65,7 @@ public final class AlertCommand implements Subcommand {
       names = "--quiet-seconds",
       paramLabel = "N",
       description =
-          "A rule unbroken for so long, and at least a minute, is resolved. Default: ${DEFAULT-VALUE}.")
+          "A rule unbroken for so long, and at least a minute, is resolved. Keep it above Alertmanager's group_interval. Default: ${DEFAULT-VALUE}.")
   int quietSeconds = 300;
 
   @Option(

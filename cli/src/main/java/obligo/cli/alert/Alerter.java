@@ -26,8 +26,11 @@ final class Alerter {
   private static final Duration PATIENCE = Duration.ofSeconds(8);
   private static final Duration CURSOR_REFUSAL_LASTS = Duration.ofHours(1);
 
-  /** Alertmanager tells nobody of an alert that ends within its group_wait, 30 s by default. */
-  private static final Duration LEAST_LIFE = Duration.ofMinutes(1);
+  /**
+   * Alertmanager tells nobody of an alert that ends within its group_wait, or between two of its
+   * looks, which are a group_interval apart. ops/alertmanager.yml keeps both shorter than this.
+   */
+  static final Duration LEAST_LIFE = Duration.ofMinutes(1);
 
   /**
    * How alerts are timed.
