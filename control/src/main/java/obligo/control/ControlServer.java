@@ -427,7 +427,7 @@ public final class ControlServer {
   }
 
   private void enactIfDue(Change pending, long nowMs, List<ControlRecord> records) {
-    long notice = state.rulebook().versions().getLast().start() + 1;
+    long notice = state.earliestNotice();
     List<PartitionReport> ready = new ArrayList<>();
     boolean expectsMore = false;
     for (int partition = 0; partition < roster.partitions(); partition++) {
@@ -439,7 +439,6 @@ public final class ControlServer {
               .filter(it -> it.standing().grant().equals(grant.mark()));
       report.ifPresent(ready::add);
       expectsMore |= report.isEmpty() && !reports.isAbsent(partition, nowMs);
-      notice = Math.max(notice, grant.limit());
       notice = Math.max(notice, report.map(PartitionReport::wanted).orElse(0L));
     }
     if (nowMs < pending.untilMs && (expectsMore || ready.isEmpty())) {
@@ -450,9 +449,9 @@ public final class ControlServer {
       return;
     }
     RuleVersion version = pending.proposal.after(state.rulebook(), notice);
-    long delay = version.start() - version.notice();
-    if (delay > pending.proposal.mostDelay()) {
-      endChange(new Proposal.TooLate(delay));
+    Optional<Proposal.TooLate> tooLate = pending.proposal.tooLateAs(version);
+    if (tooLate.isPresent()) {
+      endChange(tooLate.get());
     } else {
       confirm(ready, records);
       records.add(new ControlRecord.RulesChanged(version));

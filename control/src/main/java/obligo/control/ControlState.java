@@ -199,6 +199,13 @@ public final class ControlState {
     return accounts.isEmpty() ? PartitionAccount.NEW : accounts.get(partition);
   }
 
+  /** The first epoch that the next version could claim. */
+  long earliestNotice() {
+    return accounts.stream()
+        .mapToLong(account -> account.grant().limit())
+        .reduce(rulebook.versions().getLast().start() + 1, Math::max);
+  }
+
   public EpochGrant grantOf(int partition) {
     return accountOf(partition).grant();
   }

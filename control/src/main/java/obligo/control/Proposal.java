@@ -1,5 +1,6 @@
 package obligo.control;
 
+import java.util.Optional;
 import obligo.language.LookBacks;
 import obligo.language.Rulebook;
 
@@ -31,6 +32,16 @@ public record Proposal(int base, byte[] text, LookBacks lookBacks, long mostDela
 
   public Proposal delayedByAtMost(long epochs) {
     return new Proposal(base, text, lookBacks, epochs);
+  }
+
+  /** Whether it would be refused as too late, if it were put to a log in that state. */
+  public Optional<TooLate> tooLateIn(ControlState state) {
+    return tooLateAs(after(state.rulebook(), state.earliestNotice()));
+  }
+
+  Optional<TooLate> tooLateAs(RuleVersion version) {
+    long delay = version.start() - version.notice();
+    return delay > mostDelay ? Optional.of(new TooLate(delay)) : Optional.empty();
   }
 
   /** The version that it makes if no partition may have logged the epoch of this notice. */

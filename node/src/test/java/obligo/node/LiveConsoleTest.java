@@ -61,7 +61,8 @@ class LiveConsoleTest {
 
   private void seesTheLogsCount() {
     String count = "\"broken\":" + (sales + 1);
-    Await.until(count, () -> cluster.get("c", "/v1/counts").body().replace(" ", "").contains(count));
+    Await.until(
+        count, () -> cluster.get("c", "/v1/counts").body().replace(" ", "").contains(count));
     browser.go("#/rule/sold");
     browser.sees(".figure", "Broken" + (sales + 1));
   }

@@ -99,8 +99,25 @@ class RuleChangeTest {
       assertThat(verdicts(cluster, VerdictQuery.ALL)).containsExactlyInAnyOrderElementsOf(expected);
       assertThat(verdicts(cluster, VerdictQuery.ALL.withRules("answered"))).hasSize(4);
 
+      aDryRunRefusesWhatTheRealCommandDoes();
       addAnEventUnderARunningLedger(cluster);
     }
+  }
+
+  private void aDryRunRefusesWhatTheRealCommandDoes() throws IOException {
+    write(SECOND.replace("eventually[0,1] reply", "once[0,9000] reply"), "a");
+    obligo(2, "apply", rules(), "--allow-late-start", "--dry-run");
+    obligo(2, "apply", rules(), "--allow-late-start");
+
+    write(SECOND + "rule earlier on q: ask at a expect once[0,9000] reply at a", "a");
+    assertThat(obligo(2, "apply", rules(), "--dry-run")).contains("+ rule earlier");
+    obligo(0, "apply", rules(), "--allow-late-start", "--dry-run");
+
+    write(SECOND, "a");
+    Path topology = rules().resolve("topology.json");
+    Files.writeString(
+        topology, Files.readString(topology).replace("\"gone\"", "\"gone\", \"new\""));
+    obligo(2, "apply", rules(), "--machine", "nowhere", "--dry-run");
   }
 
   private void addAnEventUnderARunningLedger(LocalCluster cluster) throws Exception {

@@ -94,7 +94,9 @@ final class JitWarmup {
     this.settings =
         settings
             .withJournal(
-                settings.journal() == JournalMode.SITES ? JournalMode.REPLICATED : settings.journal())
+                settings.journal() == JournalMode.SITES
+                    ? JournalMode.REPLICATED
+                    : settings.journal())
             .withIncarnation("")
             .withClientTls(true)
             .withTimetable(Timetable.DEFAULT)

@@ -23,23 +23,26 @@ import org.jspecify.annotations.Nullable;
 record NewNodes(DataFolder folder, @Nullable String machine) {
   private static final Duration TIME_TO_START = Duration.ofMinutes(10);
 
+  /** Throws what {@link #start} would refuse, and changes nothing. */
+  void requirePlaceable(List<String> names) throws IOException {
+    Deployment written = DeploymentFile.readAsWritten(folder.deploymentFile());
+    Set<String> down = processesDown();
+    for (String name : unplaced(names, written)) {
+      written = AddedNodes.place(name, machineFor(name, written), written, down);
+    }
+  }
+
   /** Returns once they serve. It can be run again, and then places only what is missing. */
   void start(List<String> names) throws IOException {
     Deployment written = DeploymentFile.readAsWritten(folder.deploymentFile());
-    List<String> machines =
-        written.processes().stream().map(ProcessSpec::machine).distinct().toList();
-    Topology placed = written.names();
     Set<String> down = processesDown();
-    for (String name : names.stream().filter(it -> placed.number(it).isEmpty()).toList()) {
-      if (machine == null && machines.size() > 1) {
-        throw new BadInput("say with --machine where the process of " + name + " is to run");
-      }
-      String chosen = machine == null ? machines.getFirst() : machine;
+    for (String name : unplaced(names, written)) {
+      String chosen = machineFor(name, written);
       written = AddedNodes.place(name, chosen, written, down);
       Secrets secrets = Secrets.of(folder.deployment());
       secrets.certify(List.of(written.process(name)));
       DeploymentFile.write(written, folder.deploymentFile());
-      if (machines.size() > 1) {
+      if (machinesOf(written).size() > 1) {
         System.err.printf(
             "Copy %s to the secrets of %s, and then %s to every machine.%n",
             secrets.identity(name), chosen, folder.deploymentFile());
@@ -51,6 +54,23 @@ record NewNodes(DataFolder folder, @Nullable String machine) {
       ProcessSpec process = connection.deployment().process(name);
       var _ = new Operator(connection.only(process).withPatience(TIME_TO_START)).get("/healthz");
     }
+  }
+
+  private static List<String> unplaced(List<String> names, Deployment deployment) {
+    Topology placed = deployment.names();
+    return names.stream().filter(it -> placed.number(it).isEmpty()).toList();
+  }
+
+  private static List<String> machinesOf(Deployment deployment) {
+    return deployment.processes().stream().map(ProcessSpec::machine).distinct().toList();
+  }
+
+  private String machineFor(String name, Deployment deployment) {
+    List<String> machines = machinesOf(deployment);
+    if (machine == null && machines.size() > 1) {
+      throw new BadInput("say with --machine where the process of " + name + " is to run");
+    }
+    return machine == null ? machines.getFirst() : machine;
   }
 
   private Set<String> processesDown() throws IOException {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import obligo.cli.ConnectionOptions;
 import obligo.cli.Subcommand;
@@ -69,7 +70,9 @@ public final class RulesCommand implements Subcommand {
 
     @Mixin ConnectionOptions cluster = new ConnectionOptions();
 
-    @Option(names = "--dry-run", description = "Only show what would change.")
+    @Option(
+        names = "--dry-run",
+        description = "Only show what would change, or why it would be refused.")
     boolean dryRun;
 
     @Option(
@@ -126,22 +129,40 @@ public final class RulesCommand implements Subcommand {
         System.err.println(
             "an added node has no source, whatever sources.json says: rules that read it wait for its batches");
       }
-      if (dryRun) {
-        System.out.println("nothing was applied; the rules stay at version " + from);
-        return 0;
-      }
       if (planned.extraLookBack() > LateStart.LONG_WAIT_EPOCHS && !allowLateStart) {
         throw new BadInput(
             "those rules judge nothing until then, and journals grow to hold that much; if that is fine, add --allow-late-start");
       }
-      if (!joining.isEmpty() && cluster.folder().isPresent()) {
-        new NewNodes(cluster.folder().orElseThrow(), machine).start(joining);
+      Optional<NewNodes> newNodes =
+          cluster.folder().filter(_ -> !joining.isEmpty()).map(it -> new NewNodes(it, machine));
+      if (newNodes.isPresent()) {
+        newNodes.get().requirePlaceable(joining);
+      } else if (!joining.isEmpty()) {
+        requireProcesses(joining, operator);
+      }
+      if (dryRun) {
+        System.out.println("nothing was applied; the rules stay at version " + from);
+        return 0;
+      }
+      if (newNodes.isPresent()) {
+        newNodes.get().start(joining);
       }
       System.err.println("asking the control log for a first epoch");
       RuleChange made = post(operator, from, rules, false);
       System.out.printf("version %d starts at epoch %d%n", made.version(), made.start());
       made.lateRules().forEach(late -> System.out.println(lineOf(late)));
       return 0;
+    }
+
+    private static void requireProcesses(List<String> nodes, Operator operator) {
+      var status = ReportJson.read(operator.get("/v1/status"), ClusterStatus.class);
+      for (String node : nodes) {
+        if (status.processes().stream().noneMatch(it -> it.name().equals(node))) {
+          throw new BadInput(
+              "the node '%s' is new and has no process; give --data, with which it gets one"
+                  .formatted(node));
+        }
+      }
     }
 
     private static void sayIfQueued(Operator operator) {

@@ -12,13 +12,13 @@ import org.junit.jupiter.api.Test;
 
 class JitWarmupTest {
   @Test
-  void theDeploymentsOwnRulesGetVerdictsFromRealServersThoughItSpansSitesAndWasRestored() throws Exception {
+  void theDeploymentsOwnRulesGetVerdictsFromRealServersThoughItSpansSitesAndWasRestored()
+      throws Exception {
     RuleSet rules = WorkloadFolder.load(Path.of("../examples/response")).ruleSet();
     var size = new JitWarmup.Size(2, 1, 10, 60, 200);
     Settings real = Settings.DEFAULT.withJournal(Settings.JournalMode.SITES).withIncarnation("2nd");
 
-    assertThat(new JitWarmup(rules, real, size, Duration.ofMinutes(5)).run())
-        .isGreaterThan(1_000);
+    assertThat(new JitWarmup(rules, real, size, Duration.ofMinutes(5)).run()).isGreaterThan(1_000);
   }
 
   @Test

@@ -94,7 +94,8 @@ public final class Api {
             get("/v1/overview", READER, (request, _) -> overviews.overview(request)),
             get("/v1/catalog", READER, (request, _) -> overviews.catalog(request)),
             get("/v1/counts", READER, (request, _) -> overviews.counts(request)),
-            post(Inquiry.Counts.PATH, READER, (request, _) -> overviews.countsOfAPartition(request)),
+            post(
+                Inquiry.Counts.PATH, READER, (request, _) -> overviews.countsOfAPartition(request)),
             get("/v1/explain", READER, (request, _) -> explanations.explain(request)),
             get("/v1/instances", READER, (request, _) -> finder.find(request)),
             get("/v1/failures", READER, (request, _) -> failures.list(request)),

@@ -64,7 +64,8 @@ final class Overviews {
     Inquiry.Counts asked = Records.parse(request, Inquiry.Counts.class);
     int partition = asked.partition();
     Records.requirePartition(partition, host.cluster());
-    Optional<PartitionReplica> led = host.partition(partition).filter(PartitionReplica::confirmLead);
+    Optional<PartitionReplica> led =
+        host.partition(partition).filter(PartitionReplica::confirmLead);
     if (led.isPresent()) {
       counting.json(request, () -> ReportJson.write(led.get().counts()));
     } else {

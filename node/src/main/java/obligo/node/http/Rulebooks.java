@@ -216,6 +216,10 @@ final class Rulebooks {
       if (base.number() != rulebook.version()) {
         throw stale(rulebook.version());
       }
+      Optional<Proposal.TooLate> late = proposal.tooLateIn(controlState());
+      if (late.isPresent() && !difference.changesNothing()) {
+        throw refusalOf(late.get());
+      }
       return new RuleChange(
           base.number(), null, proposal.lookBacks().extra(), List.of(), difference);
     }
@@ -240,12 +244,7 @@ final class Rulebooks {
             difference);
       }
       case Proposal.Stale(int version) -> throw stale(version);
-      case Proposal.TooLate(long delay) ->
-          throw Problem.badRequest(
-              "nothing was changed: a changed rule, or one of 'on start', reads "
-                  + delay
-                  + " epochs further back than the journals reach, and every change would have to wait that long."
-                  + " Add a changed rule's new form under another name, which waits by itself, and remove the old form once that has started");
+      case Proposal.TooLate late -> throw refusalOf(late);
       case Proposal.Failed(String reason) ->
           throw Problem.unavailable("nothing was changed: " + reason);
     };
@@ -292,13 +291,15 @@ final class Rulebooks {
     return spared;
   }
 
+  private ControlState controlState() {
+    return host.controlLog()
+        .orElseThrow(
+            () -> Problem.unavailable("nothing was changed: the control log has another leader"))
+        .state();
+  }
+
   private long earliestStart(String token) {
-    ControlState state =
-        host.controlLog()
-            .orElseThrow(
-                () ->
-                    Problem.unavailable("nothing was changed: the control log has another leader"))
-            .state();
+    ControlState state = controlState();
     long granted =
         IntStream.range(0, host.cluster().layout().partitions())
             .mapToLong(partition -> state.grantOf(partition).limit())
@@ -325,6 +326,14 @@ final class Rulebooks {
             + version
             + ", which is not this change's base; look at them again",
         null);
+  }
+
+  private static Problem refusalOf(Proposal.TooLate late) {
+    return Problem.badRequest(
+        "nothing was changed: a changed rule, or one of 'on start', reads "
+            + late.delay()
+            + " epochs further back than the journals reach, and every change would have to wait that long."
+            + " Add a changed rule's new form under another name, which waits by itself, and remove the old form once that has started");
   }
 
   private static Problem unknown() {

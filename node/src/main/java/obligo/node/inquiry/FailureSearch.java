@@ -79,7 +79,8 @@ public final class FailureSearch {
           return true;
         };
     long unread =
-        new LogScan(log, atBlock, all, this::keep, mayGoOn).backward(this::probe, Long.MAX_VALUE, floor);
+        new LogScan(log, atBlock, all, this::keep, mayGoOn)
+            .backward(this::probe, Long.MAX_VALUE, floor);
     if (since != null && unread == 0 && since.oldestInDoubt() < asked.from()) {
       unread = searchThoseInDoubt(since, atBlock, mayGoOn);
     }
@@ -105,7 +106,8 @@ public final class FailureSearch {
         newest.reversed().stream().map(each -> shown(each, json)).toList(), rules, notes);
   }
 
-  private long searchThoseInDoubt(LoggedSince since, LongConsumer atBlock, BooleanSupplier mayGoOn) {
+  private long searchThoseInDoubt(
+      LoggedSince since, LongConsumer atBlock, BooleanSupplier mayGoOn) {
     var probe = new VerdictProbe(VerdictProbe.UNMET, since.oldestInDoubt(), asked.to());
     VerdictSink ifRecent =
         (rule, node, epoch, index, verdict, evidence) -> {
@@ -114,7 +116,8 @@ public final class FailureSearch {
             keep(rule, node, epoch, index, verdict, evidence);
           }
         };
-    return new LogScan(log, atBlock, (_, _, _) -> true, ifRecent, mayGoOn).forward(probe, since.floor())
+    return new LogScan(log, atBlock, (_, _, _) -> true, ifRecent, mayGoOn)
+            .forward(probe, since.floor())
         ? 0
         : since.floor();
   }

@@ -60,7 +60,8 @@ public record Failures(List<Instance> newest, List<Rule> rules, List<String> not
   /**
    * One verdict, with the members that {@code GET /v1/verdicts} gives it.
    *
-   * @param rank its epoch; or, by the log, the latest that is known to have come before it was logged
+   * @param rank its epoch; or, by the log, the latest that is known to have come before it was
+   *     logged
    */
   public record Instance(
       String rule,

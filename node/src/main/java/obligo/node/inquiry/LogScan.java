@@ -23,10 +23,15 @@ import obligo.storage.VerdictProbe;
  * @param atBlock is told the number of a block's first verdict before the block is read
  */
 record LogScan(
-    LogPartition log, LongConsumer atBlock, VerdictBlock.Stretches wanted, VerdictSink sink, BooleanSupplier mayGoOn) {
+    LogPartition log,
+    LongConsumer atBlock,
+    VerdictBlock.Stretches wanted,
+    VerdictSink sink,
+    BooleanSupplier mayGoOn) {
   private static final int READ_BYTES = 256 << 10;
 
-  LogScan(LogPartition log, VerdictBlock.Stretches wanted, VerdictSink sink, BooleanSupplier mayGoOn) {
+  LogScan(
+      LogPartition log, VerdictBlock.Stretches wanted, VerdictSink sink, BooleanSupplier mayGoOn) {
     this(log, _ -> {}, wanted, sink, mayGoOn);
   }
 
