@@ -34,7 +34,8 @@ public enum Format {
    * Version 7 adds to a topic's offsets a digest of the last message that was read, to a batch how
    * late its events are and where it restates, and to a snapshot all late events. Version 8 adds to
    * a post the digests of its records' undeclared members, and a list of its late events. Version 9
-   * adds the paths of those members.
+   * adds the paths of those members, a source's exact writers and doubts, and repeats that count
+   * beside a restatement.
    */
   JOURNAL(Scope.STORED, 'J', 2, 9),
 

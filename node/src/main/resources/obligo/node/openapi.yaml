@@ -38,9 +38,10 @@ paths:
       parameters:
         - {name: node, in: path, required: true, schema: {type: string}, example: a}
         - {name: writer, in: query, description: Required if the source lists its writers., schema: {type: string}, example: web-1}
-        - {name: until, in: query, description: "A time, by the writer's clock, at which it had nothing more to send. A named writer's empty post must have it.", schema: {type: string, format: date-time}}
-        - {name: last, in: query, description: "This writer will post no more, so a source of any writers stops waiting for it.", schema: {type: boolean, const: true}}
-        - {name: gap, in: query, description: "Events of any writer may have been lost, so the open epochs up to now end as gaps.", schema: {type: boolean, const: true}}
+        - {name: seq, in: query, description: "The number of an exact writer's post, from 1. Only exact writers have one, and they must.", schema: {type: integer, format: int64, minimum: 1}}
+        - {name: until, in: query, description: "A time in ISO 8601, or in the source's unit. An exact writer promises that no later post has a record before it. Any other says that it then had nothing more to send, and a named one's empty post must have it.", schema: {type: string}}
+        - {name: last, in: query, description: "This writer will post no more, so a source of exact writers, or of any, stops waiting for it. An exact writer cannot come back.", schema: {type: boolean, const: true}}
+        - {name: gap, in: query, description: "Events of any writer may have been lost, so the open epochs up to now end as gaps. With seq, only those between this writer's last until and this one.", schema: {type: boolean, const: true}}
       requestBody:
         description: >-
           At most 16 MiB of JSON objects, one a line or in a list, shaped as sources.json says.
@@ -51,8 +52,34 @@ paths:
             example: {type: ask, id: 1}
       responses:
         "200": {description: All are saved., content: {application/json: {schema: {$ref: "#/components/schemas/RecordCounts"}}}}
+        "409":
+          description: The node has closed. Or an exact writer's post does not follow from what is saved, and `next` and `until` say where it goes on.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "413": {$ref: "#/components/responses/TooLarge"}
         "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/nodes/{node}/writers/{writer}:
+    get:
+      operationId: writerPosition
+      summary: Where an exact writer goes on. Any process answers.
+      x-role: ledger
+      parameters:
+        - {name: node, in: path, required: true, schema: {type: string}, example: c}
+        - {name: writer, in: path, required: true, schema: {type: string}, example: web-1}
+      responses:
+        "200":
+          description: What is saved of the writer.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [next, until, ended]
+                properties:
+                  next: {type: integer, format: int64, description: The number of its next post.}
+                  until: {type: [string, "null"], format: date-time, description: That post may hold no record before this.}
+                  ended: {type: boolean}
         "503": {$ref: "#/components/responses/Later"}
         4XX: {$ref: "#/components/responses/Refused"}
 
@@ -715,6 +742,9 @@ components:
         limit: {type: string, description: The setting that a batch is over.}
         epoch: {type: integer, format: int64}
         offset: {type: integer}
+        next: {type: integer, format: int64, description: The number of an exact writer's next post.}
+        until: {type: [string, "null"], format: date-time}
+        ended: {type: boolean}
 
     Names: {type: array, items: {type: string}}
 

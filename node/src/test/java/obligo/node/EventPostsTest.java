@@ -121,6 +121,7 @@ class EventPostsTest {
           a/events?writer=w | []                | 400 | Add until=
           b/events?until=3  | []                | 400 | ISO 8601
           b/events?writr=x  | []                | 400 | writr=x
+          b/events?seq=1    | []                | 400 | only exact writers
           c/events          | []                | 404 | c takes batches
           d/events          | []                | 404 | no node d
           """)

@@ -83,6 +83,7 @@ class OpenApiTest {
   private LocalServers cluster;
   private LocalServers withSources;
   private final Map<String, String> twinTokens = new HashMap<>();
+  private String ledgerOfA;
   private String served;
   private JsonNode document;
   private Map<String, String> tokens;
@@ -95,6 +96,7 @@ class OpenApiTest {
             another,
             """
         {'from': 'http', 'at': 'a', 'time': 'arrival'},
+        {'from': 'http', 'at': 'c', 'time': '/ts', 'writers': ['web-1'], 'exact': true},
         {'from': 'kafka', 'at': 'b', 'topic': 't', 'properties': 'k.properties', 'time': 'record', 'lateness': '1s'}
         """,
             "'sinks': [{'to': 'kafka', 'topic': 'verdicts', 'properties': 'k.properties'}], ");
@@ -114,6 +116,7 @@ class OpenApiTest {
         twinTokens.put(token, withSources.secrets.tokens().issue(grant.get()));
       }
     }
+    ledgerOfA = withSources.secrets.tokens().issue(new Grant.Ledger("a"));
     withSources.startAll();
   }
 
@@ -240,9 +243,12 @@ class OpenApiTest {
     } else if (operation.template.startsWith("/v1/sinks")) {
       to = "log-0";
     }
-    if (operation.template.matches(".*/(events|topic|skip|sinks/.*)")) {
+    if (operation.template.matches(".*/(events|topic|skip|sinks/.*|writers/.*)")) {
       servers = withSources;
-      token = twinTokens.getOrDefault(token, token);
+      boolean isOwnLedger =
+          operation.path().startsWith("/v1/nodes/c/")
+              && token.equals(tokens.get("another node's ledger"));
+      token = isOwnLedger ? ledgerOfA : twinTokens.getOrDefault(token, token);
     }
     return servers.send(
         servers.request(to, operation.target(), token).method(operation.method, bytes));

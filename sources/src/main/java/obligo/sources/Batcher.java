@@ -1,8 +1,10 @@
 package obligo.sources;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -119,6 +121,11 @@ public final class Batcher {
     return id != null && ids.contains(id);
   }
 
+  /** Whether the heap has this id from an earlier second than that stamp's. */
+  boolean wasSavedBefore(SourceRecord.@Nullable Id id, long stampMs) {
+    return id != null && ids.contains(id) && ids.stampMsOf(id) + 1000 <= stampMs;
+  }
+
   /** Forgets the ids that have expired by a stamp, and gives the oldest stamp that is left. */
   long expireIds(long stampMs) {
     earlier.advanceTo(stampMs);
@@ -133,34 +140,87 @@ public final class Batcher {
    */
   public Placed place(
       List<SourceRecord> records, int writer, long stampMs, Consumer<SourceRecord> onFresh) {
-    return place(records, null, writer, stampMs, onFresh);
+    earlier.advanceTo(stampMs);
+    return place(records, null, Set.of(), writer, stampMs, onFresh);
   }
 
-  /** If a post with that key has been saved, all the records are repeats. */
+  /** The same for a post. If one with its key has been saved, all its records are repeats. */
   Placed place(
+      LiveSource.Post post, int writer, long stampMs, long nowMs, Consumer<SourceRecord> onFresh) {
+    earlier.advanceTo(stampMs);
+    Set<SourceRecord.Id> expired = expiredIdsOfOpenEpochs(post, nowMs);
+    return post.key() != null && expired.contains(post.key())
+        ? placeRepeats(post.records().size(), stampMs)
+        : place(post.records(), post.key(), expired, writer, stampMs, onFresh);
+  }
+
+  /** An entry without events, for so many records that are saved already. */
+  Placed placeRepeats(int records, long stampMs) {
+    return take(List.of(), stampMs, Map.of(), new RecordCounts(0, 0, records, 0));
+  }
+
+  /**
+   * Those of a post's ids that the heap has forgotten, though the entry that saved them has a part
+   * in one of the post's epochs that is still open. Only a post that is old can have any.
+   */
+  private Set<SourceRecord.Id> expiredIdsOfOpenEpochs(LiveSource.Post post, long nowMs) {
+    Source source = context.source();
+    long oldMs = nowMs - source.timing().repeatsWithinMs() / 2;
+    if (!source.guessesAboutPosts() || SourceRecord.oldestMs(post.records(), oldMs) == oldMs) {
+      return Set.of();
+    }
+    LongSummaryStatistics epochs =
+        post.records().stream()
+            .mapToLong(record -> times.epochAt(record.timeMs()))
+            .filter(epoch -> open.hasIdsBefore(epoch, ids.oldestStampMs()))
+            .summaryStatistics();
+    Set<SourceRecord.Id> found = new HashSet<>();
+    if (epochs.getCount() > 0) {
+      Set<SourceRecord.@Nullable Id> wanted = new HashSet<>();
+      wanted.add(post.key());
+      post.records().forEach(record -> wanted.addAll(record.idsOfOriginals()));
+      context
+          .journal()
+          .read(
+              epochs.getMin(),
+              epochs.getMax(),
+              entry -> {
+                var in = new ByteReader(entry);
+                var _ = EpochPart.readAll(in);
+                EntryIds.read(in).ids().stream()
+                    .filter(id -> wanted.contains(id) && !ids.contains(id))
+                    .forEach(found::add);
+              });
+    }
+    return found;
+  }
+
+  private Placed place(
       List<SourceRecord> records,
       SourceRecord.@Nullable Id key,
+      Set<SourceRecord.Id> expired,
       int writer,
       long stampMs,
       Consumer<SourceRecord> onFresh) {
-    earlier.advanceTo(stampMs);
-    if (isRepeat(key)) {
-      return take(List.of(), stampMs, Map.of(), new RecordCounts(0, 0, records.size(), 0));
-    }
     Predicate<SourceRecord> isSaved = earlier.repeatsAmong(records);
     Map<SourceRecord.Id, MemberDigests> freshIds = LinkedHashMap.newLinkedHashMap(records.size());
     if (key != null) {
       freshIds.put(key, MemberDigests.NONE);
     }
     SortedMap<Long, Content> onTime = new TreeMap<>();
+    SortedMap<Long, Content> ifRestated = new TreeMap<>();
     List<SourceRecord> unplaced = new ArrayList<>();
     boolean isByArrival = context.source().isByArrival();
     long repeated = 0;
     long passedOver = 0;
     for (SourceRecord record : records) {
       if (isSaved.test(record)
-          || record.idsOfOriginals().stream().anyMatch(freshIds::containsKey)) {
+          || record.idsOfOriginals().stream()
+              .anyMatch(id -> freshIds.containsKey(id) || expired.contains(id))) {
         repeated++;
+        if (mayBeRestated(record)) {
+          addTo(ifRestated, record, writer);
+        }
         continue;
       } else if (record.id() != null) {
         freshIds.put(record.id(), record.earlierIds().members());
@@ -175,9 +235,7 @@ public final class Batcher {
       if (record.matters() && (isByArrival || epoch < nextEpoch)) {
         unplaced.add(record);
       } else if (epoch >= nextEpoch) {
-        onTime
-            .computeIfAbsent(epoch, _ -> new Content())
-            .add(record, writer, startNs(epoch), false);
+        addTo(onTime, record, writer);
       }
     }
     requireRoomForIds(freshIds.size(), repeated > 0);
@@ -191,7 +249,42 @@ public final class Batcher {
       late = isByArrival ? 0 : parts.getLast().usage().events();
     }
     long saved = parts.stream().mapToLong(part -> part.usage().events()).sum();
+    ifRestated.forEach(
+        (epoch, content) -> parts.add(partIfRestated(epoch, content, writer, parts)));
     return take(parts, stampMs, freshIds, new RecordCounts(saved, late, repeated, passedOver));
+  }
+
+  private void addTo(SortedMap<Long, Content> contents, SourceRecord record, int writer) {
+    long epoch = times.epochAt(record.timeMs());
+    contents.computeIfAbsent(epoch, _ -> new Content()).add(record, writer, startNs(epoch), false);
+  }
+
+  private boolean mayBeRestated(SourceRecord repeat) {
+    return repeat.changesState()
+        && !repeat.restates()
+        && context.source().shape().restatingType() != null
+        && !context.source().isByArrival()
+        && times.epochAt(repeat.timeMs()) >= nextEpoch;
+  }
+
+  /** A repeat is never refused. If there is no room to keep it in case, its epoch is a gap. */
+  private EpochPart partIfRestated(
+      long epoch, Content content, int writer, List<EpochPart> beside) {
+    Usage usage = context.limits().measure(epoch, content.bareEvents());
+    if (context.limits().excess(usageOf(epoch, beside).plus(usage)).isEmpty()) {
+      return new EpochPart(epoch, usage, content.encode(writer, true, codec));
+    }
+    var gap = new Content();
+    gap.isGap = true;
+    return part(epoch, gap, writer);
+  }
+
+  /** What an epoch would hold with those of these parts that are its own. */
+  private Usage usageOf(long epoch, List<EpochPart> parts) {
+    return parts.stream()
+        .filter(part -> part.epoch() == epoch)
+        .map(EpochPart::usage)
+        .reduce(open.usage(epoch), Usage::plus);
   }
 
   private Placed take(
@@ -212,13 +305,13 @@ public final class Batcher {
   /** Takes in an entry, and leaves the reader at its end. */
   void add(ByteReader entry) {
     List<EpochPart> parts = EpochPart.readAll(entry);
+    EntryIds fresh = EntryIds.read(entry);
     for (EpochPart part : parts) {
       part.passedOver().forEach(type -> passedOverTypes.note(type, part.epoch()));
       if (part.epoch() >= nextEpoch) {
-        open.add(part);
+        open.add(part, fresh);
       }
     }
-    EntryIds fresh = EntryIds.read(entry);
     earlier.advanceTo(fresh.stampMs());
     earlier.add(parts, fresh, !context.source().isOfATopic() || ids.size() < context.mostIds());
   }
@@ -254,10 +347,7 @@ public final class Batcher {
       }
       EpochPart part = part(epoch, content, writer);
       requireRoom(part, Usage.NONE);
-      Usage all = open.usage(epoch).plus(part.usage());
-      for (EpochPart other : beside) {
-        all = other.epoch() == epoch ? all.plus(other.usage()) : all;
-      }
+      Usage all = usageOf(epoch, beside).plus(part.usage());
       // Late events leave half of the room to the epoch's own, which can go nowhere else.
       boolean mayFill = context.source().isByArrival() || all.events() == part.usage().events();
       if (context.limits().excess(mayFill ? all : all.plus(all)).isEmpty()) {
@@ -270,7 +360,7 @@ public final class Batcher {
     return new EpochPart(
         epoch,
         context.limits().measure(epoch, content.bareEvents()),
-        content.encode(writer, codec));
+        content.encode(writer, false, codec));
   }
 
   private void requireRoom(EpochPart part, Usage before) {
@@ -296,7 +386,14 @@ public final class Batcher {
    */
   public List<Batch> batchesBefore(long before, long firstWatched, long gapsBefore) {
     return batchesBefore(
-        before, new Coverage(context.firstEpoch(), firstWatched, gapsBefore, Long.MAX_VALUE, 0, 0));
+        before,
+        new Coverage(
+            context.firstEpoch(),
+            firstWatched,
+            gapsBefore,
+            Long.MAX_VALUE,
+            List.of(),
+            Coverage.Epochs.NONE));
   }
 
   List<Batch> batchesBefore(long before, Coverage seen) {
@@ -331,8 +428,8 @@ public final class Batcher {
         long epochs = epoch - times.epochAt(timeMs);
         lateInLastBatches.add(new LateEvent(epoch, delays.size(), timeMs));
         delays.add(new Batch.Delay(epochs, epochs));
-      } else if (epoch < seen.delayedBefore() && !timed.restates()) {
-        delays.add(new Batch.Delay(0, epoch - seen.delayedFrom()));
+      } else if (seen.delayed().contains(epoch) && !timed.restates()) {
+        delays.add(new Batch.Delay(0, epoch - seen.delayed().from()));
       }
     }
     boolean isFlawed = content.isGap || mayRulesLookFor(content.passedOver, epoch);

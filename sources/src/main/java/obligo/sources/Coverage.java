@@ -1,5 +1,6 @@
 package obligo.sources;
 
+import java.util.List;
 import java.util.stream.LongStream;
 
 /**
@@ -9,27 +10,37 @@ import java.util.stream.LongStream;
  * @param firstWatched the first epoch that the source ever watched whole
  * @param statesFrom where states begin off. The gaps from there up to {@code firstWatched} keep
  *     them
- * @param delayedFrom where the outage began
- * @param delayedBefore an outage may have put off the events of the epochs before this one
+ * @param gaps further epochs that may lack events
+ * @param delayed the events of these epochs may have happened in any earlier one of them
  */
 record Coverage(
-    long statesFrom,
-    long firstWatched,
-    long from,
-    long before,
-    long delayedFrom,
-    long delayedBefore) {
+    long statesFrom, long firstWatched, long from, long before, List<Epochs> gaps, Epochs delayed) {
+  /** From one epoch up to, but not including, another. */
+  record Epochs(long from, long before) {
+    static final Epochs NONE = new Epochs(0, 0);
+
+    boolean contains(long epoch) {
+      return epoch >= from && epoch < before;
+    }
+  }
+
   boolean covers(long epoch) {
-    return epoch >= Math.max(firstWatched, from) && epoch < before;
+    return epoch >= firstWatched && isSeen(epoch);
   }
 
   boolean coversStates(long epoch) {
-    return epoch >= Math.max(statesFrom, from) && epoch < before;
+    return epoch >= statesFrom && isSeen(epoch);
+  }
+
+  private boolean isSeen(long epoch) {
+    return epoch >= from && epoch < before && gaps.stream().noneMatch(it -> it.contains(epoch));
   }
 
   /** The first epoch after that one which may have to begin or end in another way. */
   long nextChangeAfter(long epoch) {
-    return LongStream.of(statesFrom, firstWatched, from, before)
+    return LongStream.concat(
+            LongStream.of(statesFrom, firstWatched, from, before),
+            gaps.stream().flatMapToLong(it -> LongStream.of(it.from, it.before)))
         .filter(change -> change > epoch)
         .min()
         .orElse(Long.MAX_VALUE);

@@ -19,7 +19,7 @@ import obligo.sources.EpochLimits.Usage;
  * <pre>
  * part    = epoch events bytes instances length content
  * content = writer isGap flags changes? count passedOver* (time event)*
- * flags   = 0. Before version 7: 1 if it restates, plus 2 if changes follow
+ * flags   = 4 if its events count only beside a restatement. Before version 7: 1 if it restates, plus 2 if changes follow
  * changes = count (time kind key)*           kind 0 is a restatement
  * event   = an undeclared one stands for a restatement
  * time    = nanoseconds since the epoch's start, zigzag
@@ -42,12 +42,19 @@ record EpochPart(long epoch, Usage usage, byte[] content) {
 
   private static final int RESTATES = 1;
   private static final int HAS_CHANGES = 2;
+  private static final int IF_RESTATED = 4;
 
   /** The decoded parts of one epoch. */
   static final class Content {
     final List<Timed> events = new ArrayList<>();
     final Set<Integer> passedOver = new TreeSet<>();
     boolean isGap;
+
+    /**
+     * Changes of states that passed for repeats. One that has the time of a restatement was sent
+     * again on purpose, and the restatement may come in a later post. So the seal decides.
+     */
+    private final List<Timed> ifRestated = new ArrayList<>();
 
     void add(SourceRecord record, int writer, long startNs, boolean isLate) {
       if (record.restates()) {
@@ -68,6 +75,7 @@ record EpochPart(long epoch, Usage usage, byte[] content) {
      * be any writer's, so at one time it goes first, with whatever its own writer sent before it.
      */
     void sort() {
+      keepTheRestated();
       events.sort(Comparator.comparingInt(Timed::writer));
       Set<Timed> restatements = new HashSet<>();
       List<Timed> upToOne = new ArrayList<>();
@@ -88,6 +96,19 @@ record EpochPart(long epoch, Usage usage, byte[] content) {
       events.sort(Comparator.comparingLong(Timed::sinceStartNs));
     }
 
+    private void keepTheRestated() {
+      if (!ifRestated.isEmpty()) {
+        Set<Timed> present = new HashSet<>();
+        events.forEach(each -> present.add(new Timed(each.sinceStartNs, 0, each.event)));
+        for (Timed each : ifRestated) {
+          if (present.contains(Timed.restatement(each.sinceStartNs, 0))
+              && present.add(new Timed(each.sinceStartNs, 0, each.event))) {
+            events.add(each);
+          }
+        }
+      }
+    }
+
     /** How many events come before the last restatement, or -1 if there is none. */
     int eventsBeforeItRestates() {
       int before = -1;
@@ -106,11 +127,11 @@ record EpochPart(long epoch, Usage usage, byte[] content) {
       return events.stream().filter(it -> !it.restates()).map(Timed::event).toList();
     }
 
-    byte[] encode(int writer, BatchBytes codec) {
+    byte[] encode(int writer, boolean onlyIfRestated, BatchBytes codec) {
       var out = new ByteWriter(16 + 40 * events.size());
       out.writeVarint(writer);
       out.writeBool(isGap);
-      out.writeVarint(0);
+      out.writeVarint(onlyIfRestated ? IF_RESTATED : 0);
       out.writeVarint(passedOver.size());
       passedOver.forEach(out::writeZigzag);
       for (Timed timed : events) {
@@ -122,15 +143,15 @@ record EpochPart(long epoch, Usage usage, byte[] content) {
 
     void addEncoded(byte[] content, BatchBytes codec) {
       var in = new ByteReader(content);
-      int writer = addHead(in);
+      int writer = in.readInt();
+      List<Timed> into = addHead(writer, in);
       while (in.hasMore()) {
-        events.add(new Timed(in.readZigzag(), writer, codec.readEvent(in)));
+        into.add(new Timed(in.readZigzag(), writer, codec.readEvent(in)));
       }
     }
 
-    /** Reads up to the events, and returns their writer. */
-    private int addHead(ByteReader in) {
-      int writer = in.readInt();
+    /** Reads from after the writer up to the events, and returns where those belong. */
+    private List<Timed> addHead(int writer, ByteReader in) {
       isGap |= in.readBool();
       int flags = in.readInt();
       if (flags == RESTATES) {
@@ -146,13 +167,14 @@ record EpochPart(long epoch, Usage usage, byte[] content) {
       for (int count = in.readCount(); count > 0; count--) {
         passedOver.add((int) in.readZigzag());
       }
-      return writer;
+      return flags == IF_RESTATED ? ifRestated : events;
     }
   }
 
   Set<Integer> passedOver() {
     var head = new Content();
-    var _ = head.addHead(new ByteReader(content));
+    var in = new ByteReader(content);
+    var _ = head.addHead(in.readInt(), in);
     return head.passedOver;
   }
 

@@ -1,5 +1,6 @@
 package obligo.sources;
 
+import java.util.List;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.EpochTimes;
@@ -8,7 +9,7 @@ import obligo.model.EpochTimes;
  * When a source began to watch: when it first served. If it expects history, that is at the
  * earliest time that a named writer has stated since, for only those send theirs in order. Its
  * first epoch was fixed before that, perhaps by hours, and the time in between is as unknown as the
- * time before.
+ * time before. Exact writers each say when they begin, and the last of them counts.
  */
 public final class FirstWatch {
   static final int TAG = 0;
@@ -31,6 +32,21 @@ public final class FirstWatch {
     fromMs = fromMs == 0 ? timeMs : Math.min(fromMs, timeMs);
   }
 
+  /** Whether it waits for some exact writer to say when that begins. */
+  boolean isUndecided() {
+    return fromMs == SourceState.UNTIL_TOLD_MS;
+  }
+
+  boolean hasAnUnknownPast() {
+    return fromMs > 0;
+  }
+
+  /** A post has been saved, whose writer had nothing more to send until then, or 0. */
+  void saw(List<SourceRecord> records, long untilMs, long nextEpoch) {
+    records.forEach(record -> saw(record, nextEpoch));
+    stated(untilMs, nextEpoch);
+  }
+
   void saw(SourceRecord record, long nextEpoch) {
     stated(record.timeMs(), nextEpoch);
     long timeMs = Math.max(record.timeMs(), times.startMs(nextEpoch));
@@ -47,6 +63,7 @@ public final class FirstWatch {
     if (fromMs > 0
         && timeMs > 0
         && context.expectsHistory()
+        && !context.source().isExact()
         && !context.source().timing().writers().isEmpty()) {
       beginsBy(Math.max(timeMs, times.startMs(nextEpoch)));
     }
@@ -82,18 +99,6 @@ public final class FirstWatch {
       beginsBy(timeMs);
     } else {
       statesFromMs = Math.min(in.readVarint(), statesFromMs == 0 ? Long.MAX_VALUE : statesFromMs);
-    }
-  }
-
-  /** Reads the spans that end a position. The one from 0 is this, and the others are losses. */
-  void read(ByteReader in, LostTimes lost) {
-    while (in.hasMore()) {
-      long startMs = in.readVarint();
-      if (startMs == TAG) {
-        readAfterTag(in);
-      } else {
-        lost.add(startMs, in.readVarint());
-      }
     }
   }
 }

@@ -1,7 +1,5 @@
 package obligo.sources;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,8 +14,7 @@ import obligo.formats.ByteWriter;
  * clock, unless a recent post shows that one is working through a backlog.
  */
 final class Frontiers {
-  private static final long BACKLOG_STEP_MS = 100;
-  private static final long SILENT_AFTER_MS = 10_000;
+  static final long SILENT_AFTER_MS = 10_000;
 
   private record Progress(long greatestMs, long aliveMs) {
     static final Progress NONE = new Progress(0, 0);
@@ -27,18 +24,14 @@ final class Frontiers {
     }
   }
 
-  /** Somebody had come only to {@code reachedMs}, and is waited for until {@code untilMs}. */
-  private record Backlog(long reachedMs, long untilMs) {}
+  /** These hold back the clock, and what writers have said with {@code until}. */
+  final Backlogs backlogs;
 
-  private final long retryMs;
   private final boolean isOfATopic;
   private final Map<String, Progress> writers = new LinkedHashMap<>();
 
-  /** Both times ascend, so the first is the one furthest behind. */
-  private final Deque<Backlog> backlogs = new ArrayDeque<>();
-
   Frontiers(Source source) {
-    retryMs = source.timing().retryMs();
+    backlogs = new Backlogs(source.timing());
     isOfATopic = source.isOfATopic();
     keepOnly(source.timing().writers());
   }
@@ -63,30 +56,7 @@ final class Frontiers {
 
   /** A post's newest event is older than the clock would let it be. More may follow it. */
   void hasBacklog(long reachedMs, long nowMs) {
-    if (isOfATopic) {
-      return;
-    }
-    long untilMs = Math.ceilDiv(nowMs + retryMs, BACKLOG_STEP_MS) * BACKLOG_STEP_MS;
-    while (!backlogs.isEmpty() && backlogs.getLast().reachedMs >= reachedMs) {
-      backlogs.removeLast();
-    }
-    if (backlogs.isEmpty() || backlogs.getLast().untilMs < untilMs) {
-      backlogs.add(new Backlog(reachedMs, untilMs));
-    }
-  }
-
-  /** A backlog is waited for no longer because the clock has been set back. */
-  void clockWasSetBack(long ms) {
-    for (int left = backlogs.size(); left > 0; left--) {
-      Backlog backlog = backlogs.removeFirst();
-      backlogs.add(new Backlog(backlog.reachedMs, backlog.untilMs - ms));
-    }
-  }
-
-  void advanceTo(long nowMs) {
-    while (!backlogs.isEmpty() && backlogs.getFirst().untilMs <= nowMs) {
-      backlogs.removeFirst();
-    }
+    backlogs.add(reachedMs, nowMs);
   }
 
   /** The time that every writer has reached. No writer's fast clock takes it beyond the node's. */
@@ -95,10 +65,16 @@ final class Frontiers {
       return 0;
     }
     long reached = writers.isEmpty() ? withoutBacklog(clockMs) : clockMs;
-    for (Progress writer : writers.values()) {
-      reached = Math.min(reached, Math.max(writer.greatestMs, withoutBacklog(writer.aliveMs)));
+    for (String writer : writers.keySet()) {
+      reached = reachedBy(writer, reached);
     }
     return reached;
+  }
+
+  /** The same of one writer. */
+  long reachedBy(String writer, long clockMs) {
+    Progress progress = writers.getOrDefault(writer, Progress.NONE);
+    return Math.min(clockMs, Math.max(progress.greatestMs, withoutBacklog(progress.aliveMs)));
   }
 
   /** What one writer has claimed. An event's delay counts from this. */
@@ -123,18 +99,19 @@ final class Frontiers {
     return before(nowMs - SILENT_AFTER_MS);
   }
 
-  Optional<String> whyBehind(long nowMs) {
+  WriterPolicy.Waiting waiting(long nowMs) {
     List<String> silent = silent(nowMs);
-    if (!silent.isEmpty()) {
-      return Optional.of(
-          "these writers are silent or behind: %s. One with nothing to say must go on posting empty bodies with ?until="
-              .formatted(String.join(", ", silent)));
-    }
-    return backlogs.isEmpty() ? Optional.empty() : Optional.of("a writer may be catching up");
+    Optional<String> why =
+        silent.isEmpty()
+            ? Optional.of("a writer may be catching up").filter(_ -> !backlogs.isEmpty())
+            : Optional.of(
+                "these writers are silent or behind: %s. One with nothing to say must go on posting empty bodies with ?until="
+                    .formatted(String.join(", ", silent)));
+    return new WriterPolicy.Waiting(why, silent.size());
   }
 
   private long withoutBacklog(long timeMs) {
-    return backlogs.isEmpty() ? timeMs : Math.min(timeMs, backlogs.getFirst().reachedMs);
+    return Math.min(timeMs, backlogs.earliestMs());
   }
 
   /** By name, since {@code sources.json} may list other writers by the time that this is read. */

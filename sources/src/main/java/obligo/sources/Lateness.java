@@ -1,5 +1,6 @@
 package obligo.sources;
 
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -12,6 +13,28 @@ import obligo.formats.ByteWriter;
 final class Lateness {
   private static final long PERIOD_MS = 300_000;
   private static final int LATE_POSTS_TO_WIDEN = 2;
+
+  /** Finds how far a post's events are behind what their writer had claimed before each. */
+  static final class Delays implements Consumer<SourceRecord> {
+    private final long arrivedMs;
+    private long claimedMs;
+    private long worstMs;
+
+    Delays(long claimedMs, long arrivedMs) {
+      this.claimedMs = claimedMs;
+      this.arrivedMs = arrivedMs;
+    }
+
+    @Override
+    public void accept(SourceRecord record) {
+      worstMs = Math.max(worstMs, claimedMs - record.timeMs());
+      claimedMs = Math.clamp(record.timeMs(), claimedMs, arrivedMs);
+    }
+
+    long worstMs() {
+      return worstMs;
+    }
+  }
 
   private final Source.Timing timing;
   private long period;

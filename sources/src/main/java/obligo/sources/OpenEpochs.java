@@ -24,6 +24,10 @@ final class OpenEpochs {
   private static final class Epoch {
     Usage usage = Usage.NONE;
     long bytes;
+
+    /** The stamp of its first entry that has ids. */
+    long idsFromMs = Long.MAX_VALUE;
+
     List<byte[]> parts = new ArrayList<>();
   }
 
@@ -66,8 +70,16 @@ final class OpenEpochs {
     return epochs.isEmpty() ? 0 : epochs.lastKey() + 1;
   }
 
-  void add(EpochPart part) {
+  /** Whether an epoch is open, and has an entry with ids from before that stamp. */
+  boolean hasIdsBefore(long epoch, long stampMs) {
+    Epoch open = epochs.get(epoch);
+    return open != null && open.idsFromMs < stampMs;
+  }
+
+  /** Takes in a part of the entry that has these ids. */
+  void add(EpochPart part, EntryIds ids) {
     Epoch open = epochs.computeIfAbsent(part.epoch(), _ -> new Epoch());
+    open.idsFromMs = ids.ids().isEmpty() ? open.idsFromMs : Math.min(open.idsFromMs, ids.stampMs());
     long bytes = (long) BYTES_OF_A_PART + part.content().length;
     open.usage = open.usage.plus(part.usage());
     open.bytes += bytes;

@@ -52,7 +52,7 @@ final class Outages {
   }
 
   void advanceTo(long nowMs) {
-    waited(nowMs - servedMs, nowMs);
+    failed(nowMs - servedMs, nowMs);
     servedMs = nowMs;
   }
 
@@ -70,7 +70,14 @@ final class Outages {
   /** Posts may hang at a replica that has fallen silent, until their writers give up on it. */
   void missedAReplica(long retryMs, long nowMs) {
     if (allHeardMs > 0 && nowMs - allHeardMs <= retryMs) {
-      waited(nowMs - allHeardMs, nowMs);
+      failed(nowMs - allHeardMs, nowMs);
+    }
+  }
+
+  /** Posts may have got no answer for so long, and their writers pause before they send again. */
+  private void failed(long ms, long nowMs) {
+    if (ms > SLIGHT_MS) {
+      refused(nowMs + hold.backoffMs(ms));
     }
   }
 

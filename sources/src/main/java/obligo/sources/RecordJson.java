@@ -43,6 +43,9 @@ public final class RecordJson {
   /** A record, its id and its places in lists, without its event's fields. */
   private static final long RECORD_BYTES = 192;
 
+  /** After so many, the rest of a refused body counts as unread. */
+  private static final int MOST_BAD_LINES = 8;
+
   /** One step of the source's pointers, with the parts whose pointers end there. */
   private record Step(Map<String, Step> next, List<Integer> parts) {
     Step() {
@@ -98,6 +101,25 @@ public final class RecordJson {
       }
     }
     return records;
+  }
+
+  /** Reads what it can of a body that has been refused, and keeps no record. */
+  public RefusedPost salvage(byte[] body, long nowMs) {
+    var post = new RefusedPost();
+    byte[] rest = body;
+    for (int badLines = 0; badLines < MOST_BAD_LINES && rest.length > 0; badLines++) {
+      int read = rest.length;
+      var reader = new Reader(JsonLines.parser(rest), JsonLines.parser(rest), null, nowMs);
+      try (reader) {
+        read = reader.salvage(post).orElse(read);
+      }
+      while (read < rest.length && rest[read++] != '\n') {}
+      rest = Arrays.copyOfRange(rest, Math.min(read, rest.length), rest.length);
+    }
+    if (rest.length > 0) {
+      post.addUnreadPart();
+    }
+    return post;
   }
 
   /**
@@ -184,6 +206,21 @@ public final class RecordJson {
     @Override
     public long line() {
       return line > 0 ? line : ahead.currentLocation().getLineNr();
+    }
+
+    /** Reads up to the first bad record, if there is one, and gives an offset in its last line. */
+    OptionalInt salvage(RefusedPost post) {
+      try {
+        for (SourceRecord record = next(); record != null; record = next()) {
+          post.add(record);
+          found[TIME] = null;
+        }
+        return OptionalInt.empty();
+      } catch (BadInput _) {
+        // Its writer has been told what is wrong.
+        post.addBadLine(maker.timeOrNone(found[TIME], nowMs));
+        return OptionalInt.of((int) Math.max(0, ahead.currentLocation().getByteOffset() - 1));
+      }
     }
 
     /** Returns false at the end of the input. */

@@ -129,7 +129,7 @@ public final class RecordMaker {
     if (known == null) {
       return restates
           ? new SourceRecord(
-              timeNs(parts, nowMs),
+              timeNs(parts.time, nowMs),
               type,
               null,
               id(parts, type, Event.UNDECLARED, 0),
@@ -142,7 +142,7 @@ public final class RecordMaker {
     Event event = fields.apply(known.type);
     Event stored = known.inEachForm.getLast().apply(event);
     return new SourceRecord(
-        timeNs(parts, nowMs),
+        timeNs(parts.time, nowMs),
         known.type.name(),
         stored,
         id(parts, type, stored, known.inEachForm.size() - 1),
@@ -170,18 +170,22 @@ public final class RecordMaker {
           "the type %s differs from %s only in case. Spell them alike; or, if they are two types, declare both"
               .formatted(Json.quote(type), Json.quote(spelling)));
     }
-    long timeNs;
-    try {
-      timeNs = parts.time == null ? SourceRecord.NO_TIME : timeNs(parts, nowMs);
-    } catch (BadInput _) {
-      // No rule reads it, so it is no reason to refuse the records beside it.
-      timeNs = SourceRecord.NO_TIME;
-    }
+    // No rule reads it, so a bad time is no reason to refuse the records beside it.
+    long timeNs = timeOrNone(parts.time, nowMs);
     int node =
         parts.node == null || parts.node.isEmpty()
             ? SourceRecord.NO_NODE
             : memberCalled(parts.node);
     return new SourceRecord(timeNs, type, null, null, EarlierIds.NONE, false, false, node);
+  }
+
+  long timeOrNone(@Nullable String text, long nowMs) {
+    try {
+      return text == null ? SourceRecord.NO_TIME : timeNs(text, nowMs);
+    } catch (BadInput _) {
+      // That it is no time is the answer.
+      return SourceRecord.NO_TIME;
+    }
   }
 
   boolean isTime(String text) {
@@ -193,12 +197,12 @@ public final class RecordMaker {
     }
   }
 
-  private long timeNs(Parts parts, long nowMs) {
+  private long timeNs(@Nullable String found, long nowMs) {
     JsonPointer pointer = shape().time();
     if (pointer == null) {
       return SourceRecord.NO_TIME;
     }
-    String text = require("time", pointer, parts.time);
+    String text = require("time", pointer, found);
     long ns;
     try {
       ns = timestamps.parseNs(text);

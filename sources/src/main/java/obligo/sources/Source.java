@@ -17,6 +17,7 @@ import tools.jackson.core.JsonPointer;
  * @param at the name of the node or the group
  * @param times the deployment's one timetable, which all its sources share
  * @param statesBeginOff whether every state is off when the first epoch begins
+ * @param isExact whether its writers number their posts, and state their own watermarks
  * @param kafka null if its records are posted
  */
 public record Source(
@@ -26,6 +27,7 @@ public record Source(
     Timing timing,
     EpochTimes times,
     boolean statesBeginOff,
+    boolean isExact,
     @Nullable Kafka kafka) {
   /** What a writer may be called. */
   public static final Pattern WRITER = Pattern.compile("[A-Za-z0-9_.-]{1,253}");
@@ -101,21 +103,33 @@ public record Source(
   /** The same source, for just one of its nodes. */
   public Source narrowedTo(int node, Topology topology) {
     return new Source(
-        topology.nodes().get(node), List.of(node), shape, timing, times, statesBeginOff, kafka);
+        topology.nodes().get(node),
+        List.of(node),
+        shape,
+        timing,
+        times,
+        statesBeginOff,
+        isExact,
+        kafka);
   }
 
-  /** Reads a post's {@code ?until=}, which is ISO 8601 whatever the records' times are. */
-  public long parseUntilMs(String text, long nowMs) {
+  /** Reads a post's {@code ?until=}, which is ISO 8601, or a number in the records' unit. */
+  public long parseUntilNs(String text, long nowMs) {
     long ns;
     try {
-      ns = new Timestamps(null).parseNs(text);
+      ns = new Timestamps(Timestamps.isNumber(text) ? shape.unit : null).parseNs(text);
     } catch (BadInput e) {
       throw new BadInput(
-          "?until= must be ISO 8601 with a zone, such as 2030-01-31T14:00:00Z, with any + written as %2B, but is "
-              + Json.quote(text),
+          "?until= must be %sISO 8601 with a zone, such as 2030-01-31T14:00:00Z, with any + written as %%2B, but is %s"
+              .formatted(shape.unit == null ? "" : "in the source's unit, or ", Json.quote(text)),
           e);
     }
-    return Timestamps.toMs(RecordMaker.requireNotFarAhead(this, ns, nowMs));
+    return RecordMaker.requireNotFarAhead(this, ns, nowMs);
+  }
+
+  /** Whether it takes posts, and goes by guesses that a post which is held up can make wrong. */
+  public boolean guessesAboutPosts() {
+    return !isExact && !isOfATopic();
   }
 
   /** Whether its writers are {@code "any"}, and give their records' times. */

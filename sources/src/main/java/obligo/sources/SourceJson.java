@@ -31,7 +31,9 @@ record SourceJson(Json source, RuleSet rules) {
           "max_ahead",
           "states",
           "lost_until");
-  private static final List<String> OF_HTTP = List.of("writers", "retry");
+  private static final List<String> OF_HTTP = List.of("writers", "exact", "retry");
+  private static final List<String> OF_GUESSES =
+      List.of("lateness", "max_lateness", "retry", "repeats_within", "id");
   private static final List<String> OF_KAFKA = List.of("topic", "properties", "idle");
   private static final int MOST_WRITERS = 1000;
   private static final long MINUTE_MS = 60_000;
@@ -61,11 +63,29 @@ record SourceJson(Json source, RuleSet rules) {
         timing(shape),
         Sources.timesOf(rules),
         states.equals(Optional.of("off")),
+        isExact(),
         isKafka() ? kafka(nodes.size()) : null);
   }
 
   private boolean isKafka() {
     return source.get("from").text().equals("kafka");
+  }
+
+  private boolean isExact() {
+    return source.find("exact").map(Json::bool).orElse(false);
+  }
+
+  private void checkExact(Source.Shape shape) {
+    OF_GUESSES.forEach(
+        name ->
+            refuse(
+                name,
+                "means nothing for exact writers, which number their posts and state until="));
+    if (shape.time() == null) {
+      throw source.get("time").bad("must point to each record's time, since the writers are exact");
+    } else if (require("writers", "which lists the names of its exact writers").isText()) {
+      throw source.get("writers").bad("must be a list of names, since they are exact");
+    }
   }
 
   private Source.Kafka kafka(int nodes) {
@@ -147,11 +167,16 @@ record SourceJson(Json source, RuleSet rules) {
   }
 
   private Source.Timing timing(Source.Shape shape) {
-    if (shape.time() != null || isKafka()) {
+    if (isExact()) {
+      checkExact(shape);
+    } else if (shape.time() != null || isKafka()) {
       var _ =
           require(
               "lateness",
-              "which is how long to wait for an event, such as \"5s\". ./obligo backtest says what a sample needs");
+              "which is how long to wait for an event, such as \"5s\". ./obligo backtest says what a sample needs"
+                  + (isKafka()
+                      ? ""
+                      : ". Writers that number their posts need none: give \"exact\": true"));
     }
     long lateness = duration("lateness", 0);
     long maxLateness = duration("max_lateness", Math.max(MINUTE_MS, 4 * lateness));

@@ -64,6 +64,21 @@ public record SourceRecord(
     return all;
   }
 
+  /** The least of their times and of another. */
+  static long oldestMs(List<SourceRecord> records, long atMostMs) {
+    return records.stream()
+        .mapToLong(SourceRecord::timeMs)
+        .filter(timeMs -> timeMs > 0)
+        .reduce(atMostMs, Math::min);
+  }
+
+  /** The same record, as one that is sent again on purpose for the restatement of that time. */
+  SourceRecord restatedAt(long timeMs) {
+    Id again = id == null ? null : new Id(id.high ^ timeMs, id.low);
+    return new SourceRecord(
+        timeNs, type, event, again, EarlierIds.NONE, changesState, restates, node);
+  }
+
   public long timeMs() {
     return Timestamps.toMs(timeNs);
   }

@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -169,16 +170,25 @@ final class SteadyWriters {
     runs.clear();
   }
 
-  /** How far time has come. What lies beyond {@link #vouchedByAll} may lack events. */
-  long reachedByAll(long clockMs, long lostUntilMs) {
+  /** One for each steady writer. A lost one's time goes on, but is not complete. */
+  Stream<Watermark> watermarks(long clockMs, long lostUntilMs, long latenessMs) {
     return steadyRuns()
-        .mapToLong(run -> isLost(run, clockMs, lostUntilMs) ? clockMs - patienceMs : run.reachedMs)
-        .reduce(clockMs, Math::min);
+        .map(
+            run ->
+                new Watermark(
+                    (isLost(run, clockMs, lostUntilMs) ? clockMs - patienceMs : run.reachedMs)
+                        - latenessMs,
+                    run.reachedMs - latenessMs));
   }
 
-  /** How far every steady writer has come. Empty if there is none. */
-  OptionalLong vouchedByAll() {
-    return steadyRuns().mapToLong(Run::reachedMs).min();
+  /** Gives each steady writer, with the time that it has reached. */
+  void forEach(ObjLongConsumer<String> action) {
+    runs.forEach(
+        (writer, run) -> {
+          if (run.isSteady()) {
+            action.accept(writer, run.reachedMs);
+          }
+        });
   }
 
   private Stream<Run> steadyRuns() {

@@ -75,6 +75,10 @@ final class Timestamps {
     }
   }
 
+  static boolean isNumber(String text) {
+    return NUMBER.matcher(text).matches();
+  }
+
   static long toMs(long ns) {
     return Math.floorDiv(ns, NANOS_IN_MS);
   }

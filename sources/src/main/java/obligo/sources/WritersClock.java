@@ -1,5 +1,6 @@
 package obligo.sources;
 
+import java.util.Optional;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 
@@ -56,6 +57,20 @@ final class WritersClock {
       driftsFromMs = nowMs;
     }
     isStated = true;
+  }
+
+  /** What to tell an operator, if the lag is more than a lateness. */
+  Optional<String> aboutLag(long latenessMs) {
+    if (lagMs <= Math.max(SourceReport.MOST_LEAD_OF_A_CLOCK_MS, latenessMs)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "its writers' times are %d s behind the nodes' clocks, which may be wrong, so it seals that much later. If the clocks are right, %s"
+            .formatted(
+                lagMs / 1000,
+                isOfATopic
+                    ? "write a record of any type with the present time"
+                    : "post an empty body with ?until= and the present time"));
   }
 
   /** An operator has given up all events until the nodes' present time. */

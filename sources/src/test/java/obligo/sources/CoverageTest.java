@@ -276,6 +276,7 @@ class CoverageTest {
     node.expectsHistory = false;
     node.restartAs(NAMED, 0);
     node.beginAt(60_000);
+    node.runUntil(65_000);
     node.post("a", sale(1, timeMs) + sale(2, 65_000));
     node.runUntil(200_000);
     assertThat(node.gaps()).hasSize(600);

@@ -65,6 +65,26 @@ class GoldenPostsTest {
   }
 
   @Test
+  void exactWritersAndDoubtsAreWrittenAsTheyWere() {
+    var node = new TestNode(ExactWritersTest.ONE);
+    node.post("a", 1, 1_000, sale(1, 500));
+    node.post("a", 2, 9_000, "", "gap");
+    GOLDEN.pin("source-post-of-an-exact-writer", node.lastEntry());
+    node.runUntil(2_000);
+    GOLDEN.pin("source-position-with-an-exact-writer", node.position.orElseThrow());
+  }
+
+  @Test
+  void aRefusalAndARepeatThatMayBeRestatedAreWrittenAsTheyWere() {
+    var node = new TestNode("'lateness': '2s', 'writers': ['a'], 'states': 'reset'");
+    node.post("a", record("opened", 1, 500));
+    node.refuse("a", sale(2, 600));
+    GOLDEN.pin("source-post-after-a-refusal", node.lastEntry());
+    node.post("a", record("opened", 1, 700));
+    GOLDEN.pin("source-post-that-may-be-restated", node.lastEntry());
+  }
+
+  @Test
   void steadyWritersAreWrittenAsTheyWere() {
     var node = new TestNode("'lateness': '2s', 'writers': 'any'");
     node.runUntil(20_000);

@@ -97,8 +97,8 @@ class LiveSourceTest {
     var node = new TestNode("'lateness': '2s', 'writers': ['a']");
     node.runUntil(20_000);
     node.post("a", sale(1, 70_000));
-    node.runUntil(21_000);
-    assertThat(node.sealedUntilMs()).isEqualTo(19_000);
+    node.runUntil(80_000);
+    assertThat(node.sealedUntilMs()).isEqualTo(18_000);
   }
 
   @Test

@@ -95,8 +95,42 @@ final class TestNode {
   }
 
   RecordCounts postWithKey(String key, String lines) {
+    return postWithKey("", key, lines);
+  }
+
+  RecordCounts postWithKey(String writer, String key, String lines) {
     var id = SourceRecord.Id.ofPost(key, lines.getBytes(UTF_8), 7);
-    return take(new LiveSource.Post("", read(lines), clock(), 0, false, false, id)).counts();
+    return take(new LiveSource.Post(writer, read(lines), clock(), 0, false, false, id)).counts();
+  }
+
+  /** An exact writer's post. {@code flags} may hold "gap" and "last". */
+  RecordCounts post(String writer, long seq, long untilMs, String lines, String... flags) {
+    var post =
+        new LiveSource.Post(
+            writer,
+            read(lines),
+            clock(),
+            Shop.NOON_MS + untilMs,
+            List.of(flags).contains("gap"),
+            List.of(flags).contains("last"),
+            SourceRecord.Id.ofPost("", lines.getBytes(UTF_8), 7),
+            new LiveSource.Numbered(seq, (Shop.NOON_MS + untilMs) * Timestamps.NANOS_IN_MS));
+    return take(post).counts();
+  }
+
+  WriterPosition positionOf(String writer) {
+    return live.positionOf(writer);
+  }
+
+  void noteJudgedUntil(long timeMs) {
+    live.noteJudgedBefore(FIRST_EPOCH + timeMs / 100);
+  }
+
+  /** A post is refused, and what can be read of it is noted. */
+  void refuse(String writer, String lines) {
+    byte[] body = lines.replace('\'', '"').getBytes(UTF_8);
+    live.refused(writer, "no", Shop.json(context.source()).salvage(body, clock()), clock());
+    entries.add(new Entry(live.notePosition(clock()), live.stampMs()));
   }
 
   void leave(String writer) {

@@ -8,6 +8,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
@@ -15,12 +16,14 @@ import java.util.function.Supplier;
 import obligo.model.BadInput;
 import obligo.sources.LiveSource;
 import obligo.sources.RecordCounts;
+import obligo.sources.RefusedPost;
 import obligo.sources.Source;
 import obligo.sources.SourceStatus;
 import obligo.sources.TopicPosition;
 import obligo.sources.TopicPost;
 import obligo.sources.TopicRecords;
 import obligo.sources.TopicSource;
+import obligo.sources.WriterPosition;
 import obligo.storage.Outcome;
 import obligo.storage.SerialThread;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,7 @@ public final class NodeSource implements AutoCloseable {
   public static final String CLOSED = "the node is retired, and has closed";
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeSource.class);
+  private static final String SLOW = "the journal is slow";
   private static final int TICK_MS = 20;
   private static final int FOLLOWERS_TICK_MS = 200;
   private static final int ANSWER_WITHIN_S = 15;
@@ -47,6 +51,9 @@ public final class NodeSource implements AutoCloseable {
 
   /** It is not known to be saved, for a reason that a ledger could be given too. */
   public record NotSaved(Outcome why) implements Answer {}
+
+  /** Where an exact writer goes on, and why its post was not taken if there was one. */
+  public record WriterIsAt(WriterPosition position, @Nullable String refusal) implements Answer {}
 
   private final String name;
   private final Source source;
@@ -93,12 +100,25 @@ public final class NodeSource implements AutoCloseable {
 
   /** A post has got an answer other than 200, or none, and its writer may send it again. */
   public void refused(String why) {
-    refused(LiveSource.NO_WRITER, why);
+    refused(LiveSource.NO_WRITER, why, RefusedPost.unread());
   }
 
-  /** The same, where it is known whose post it was. */
-  public void refused(String writer, String why) {
-    inTerm(leading -> leading.refused(writer, why), () -> {});
+  /** The same, with what is known of the post. */
+  public void refused(String writer, String why, RefusedPost post) {
+    inTerm(leading -> leading.refused(writer, why, post), () -> {});
+  }
+
+  /** Answers once all that an exact writer's position rests on is saved. */
+  public Answer positionOf(String writer) {
+    return await((leading, answer) -> leading.tellPosition(writer, null, answer));
+  }
+
+  private Answer await(BiConsumer<SourceTerm, CompletableFuture<Answer>> task) {
+    var answer = new CompletableFuture<Answer>();
+    inTerm(
+        leading -> task.accept(leading, answer),
+        () -> answer.complete(unavailable("this process has just lost the lead of " + name)));
+    return answer.completeOnTimeout(unavailable(SLOW), ANSWER_WITHIN_S, TimeUnit.SECONDS).join();
   }
 
   /** From now on, a silence of that process counts as a refusal, for the source's retry. */
@@ -159,18 +179,11 @@ public final class NodeSource implements AutoCloseable {
      * Saves all of the records or none. It needs no call of {@link #refused}, whatever it returns.
      */
     public Answer save(LiveSource.Post post) {
-      var answer = new CompletableFuture<Answer>();
-      inTerm(
-          leading -> leading.save(post, answer),
-          () -> answer.complete(unavailable("this process has just lost the lead of " + name)));
-      Answer tooSlow = unavailable("the journal is slow");
-      if (answer
-          .completeOnTimeout(tooSlow, ANSWER_WITHIN_S, TimeUnit.SECONDS)
-          .join()
-          .equals(tooSlow)) {
-        refused("the journal is slow");
+      Answer answer = await((leading, future) -> leading.save(post, future));
+      if (answer.equals(unavailable(SLOW))) {
+        refused(SLOW);
       }
-      return answer.join();
+      return answer;
     }
 
     /** Takes effect on the source's thread, and so after any refusal. */
@@ -203,7 +216,7 @@ public final class NodeSource implements AutoCloseable {
     relays
         .newlySilent(source.timing().retryMs())
         .map("or perhaps hangs at %s, which has passed posts on and does not answer"::formatted)
-        .ifPresent(why -> leading.refused(LiveSource.NO_WRITER, why));
+        .ifPresent(why -> leading.refused(LiveSource.NO_WRITER, why, RefusedPost.unread()));
     leading.tick(answeredUntilMs());
   }
 

@@ -16,6 +16,8 @@ import obligo.sources.Batcher;
 import obligo.sources.LateEvent;
 import obligo.sources.LiveSource;
 import obligo.sources.NoRoomForRecords;
+import obligo.sources.OutOfTurn;
+import obligo.sources.RefusedPost;
 import obligo.sources.SavedPosts;
 import obligo.sources.SourceContext;
 import obligo.sources.SourceStatus;
@@ -101,6 +103,9 @@ final class SourceTerm {
     if (monitor.hasPast()) {
       source.noteUnknownPast(nowMs);
     }
+    if (monitor.firstUnjudgedEpoch() > context.firstEpoch()) {
+      source.noteJudgedBefore(monitor.firstUnjudgedEpoch());
+    }
     long servedMs = source.lastServedMs();
     if (source.isOfATopic()) {
       topic = new TopicSource(source, this::savePost, nowMs);
@@ -112,6 +117,8 @@ final class SourceTerm {
         && journal.frontier().next().epoch() > context.firstEpoch()
         && context.source().timing().writers().isEmpty()) {
       // Its epochs so far end with a stand-in's gap, so it may not know all its writers.
+      noteRestore(nowMs, nowMs);
+    } else if (followsAStandIn() && context.source().isExact()) {
       noteRestore(nowMs, nowMs);
     } else if (!followsAStandIn() && origins.mayHaveLostItsSite(servedMs)) {
       noteRestore(nowMs, nowMs);
@@ -162,8 +169,34 @@ final class SourceTerm {
     return Optional.ofNullable(status);
   }
 
-  void refused(String writer, String why) {
-    source.refused(writer, why, readClock());
+  void refused(String writer, String why, RefusedPost post) {
+    if (!isClosing) {
+      source.refused(writer, why, post, readClock());
+      saveAnyDoubts();
+    }
+  }
+
+  private void saveAnyDoubts() {
+    if (source.hasUnsavedDoubts()) {
+      savePost(source.notePosition(readClock()));
+    }
+  }
+
+  /** It saves an entry first, so that a deposed leader never answers from an old position. */
+  void tellPosition(String writer, @Nullable String refusal, CompletableFuture<Answer> answer) {
+    Optional<String> doubt = monitor.whyInDoubt();
+    if (isClosing) {
+      answer.complete(closed());
+    } else if (doubt.isPresent()) {
+      answer.complete(NodeSource.unavailable(doubt.get()));
+    } else {
+      savePost(source.notePosition(readClock()));
+      answerOnceSaved(new NodeSource.WriterIsAt(source.positionOf(writer), refusal), answer);
+    }
+  }
+
+  private Answer closed() {
+    return new NotSaved(new Outcome.Refused(NodeSource.CLOSED, journal.frontier().next()));
   }
 
   void answered(long arrivedMs) {
@@ -180,8 +213,7 @@ final class SourceTerm {
 
   void save(LiveSource.Post post, CompletableFuture<Answer> answer) {
     if (isClosing) {
-      var refusal = new Outcome.Refused(NodeSource.CLOSED, journal.frontier().next());
-      answer.complete(new NotSaved(refusal));
+      answer.complete(closed());
     }
     if (answer.isDone()) {
       return;
@@ -194,13 +226,13 @@ final class SourceTerm {
     Optional<String> doubt = monitor.whyInDoubt();
     noteAnyLoss(nowMs);
     if (doubt.isPresent()) {
-      refused(LiveSource.NO_WRITER, doubt.get());
+      refused(LiveSource.NO_WRITER, doubt.get(), RefusedPost.of(post.records()));
       answer.complete(NodeSource.unavailable(doubt.get()));
     } else if (hasEvents && full.isPresent()) {
-      refused(LiveSource.NO_WRITER, full.get());
+      refused(LiveSource.NO_WRITER, full.get(), RefusedPost.of(post.records()));
       answer.complete(NodeSource.unavailable(full.get()));
     } else if (hasEvents && busy.isPresent()) {
-      refused(LiveSource.NO_WRITER, busy.get());
+      refused(LiveSource.NO_WRITER, busy.get(), RefusedPost.of(post.records()));
       answer.complete(new NotSaved(new Outcome.Busy(busy.get())));
     } else {
       take(post, nowMs, answer);
@@ -246,14 +278,21 @@ final class SourceTerm {
     Batcher.Placed placed;
     try {
       placed = source.take(post, nowMs);
+    } catch (OutOfTurn refusal) {
+      tellPosition(post.writer(), refusal.getMessage(), answer);
+      return;
     } catch (NoRoomForRecords refusal) {
+      saveAnyDoubts();
       String why = String.valueOf(refusal.getMessage());
       boolean isFinal = refusal.kind() == NoRoomForRecords.Kind.EPOCH;
       answer.complete(new NotSaved(isFinal ? new Outcome.TooLarge(why) : new Outcome.Busy(why)));
       return;
     }
     savePost(placed);
-    Answer saved = new NodeSource.Saved(placed.counts());
+    answerOnceSaved(new NodeSource.Saved(placed.counts()), answer);
+  }
+
+  private void answerOnceSaved(Answer saved, CompletableFuture<Answer> answer) {
     Answer inDoubt = NodeSource.unavailable("this process lost the lead while it saved the post");
     var _ =
         lastPost.whenComplete((_, failure) -> answer.complete(failure == null ? saved : inDoubt));

@@ -60,6 +60,10 @@ public final class Api {
             post("/v1/batches", ANY_TOKEN, (request, _) -> ingest.append(request)),
             post(
                 EventPosts.PATH, ANY_TOKEN, (request, path) -> events.post(request, path.group(1))),
+            get(
+                EventPosts.WRITER_PATH,
+                ANY_TOKEN,
+                (request, path) -> events.position(request, path.group(1), path.group(2))),
             post(Topics.PATH, ANY_TOKEN, (request, path) -> topics.post(request, path.group(1))),
             post(Topics.SKIP, OPERATOR, (request, path) -> topics.skip(request, path.group(1))),
             post(

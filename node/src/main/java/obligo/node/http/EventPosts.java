@@ -3,9 +3,9 @@ package obligo.node.http;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import obligo.formats.Json;
@@ -16,17 +16,24 @@ import obligo.node.report.ReportJson;
 import obligo.node.security.Grant;
 import obligo.sources.LiveSource;
 import obligo.sources.RecordCounts;
+import obligo.sources.RefusedPost;
 import obligo.sources.Source;
 import obligo.sources.SourceRecord;
 import obligo.sources.Sources;
+import obligo.sources.WriterPosition;
 import obligo.storage.Outcome;
+import tools.jackson.core.JsonGenerator;
 
 /** {@code POST /v1/nodes/NODE/events}: plain records, from any number of writers. */
 final class EventPosts {
   static final String PATH = "/v1/nodes/([^/]+)/events";
+  static final String WRITER_PATH = "/v1/nodes/([^/]+)/writers/([^/]+)";
 
   /** The header by which a post whose records have no ids is known when it is sent again. */
   static final String KEY = "Idempotency-Key";
+
+  /** Of a post that is too large, so much is read to know its records when they return. */
+  private static final int PREFIX_BYTES = 16 << 10;
 
   private static final Pattern TARGET = Pattern.compile(PATH + "(\\?.*)?");
   private static final String TOO_LARGE =
@@ -74,7 +81,12 @@ final class EventPosts {
       }
       leaders.forward(request, node, redirect);
     } catch (IOException | RuntimeException refusal) {
-      leaders.tellOfRefusal(node, reasonOf(refusal), request.token());
+      if (refusal instanceof Problem problem && problem.status() == 413) {
+        leaders.tellOfRefusal(
+            node, reasonOf(refusal), request.bodyPrefix(PREFIX_BYTES), request.token());
+      } else {
+        leaders.tellOfRefusal(node, reasonOf(refusal), request.token());
+      }
       throw refusal;
     }
   }
@@ -133,74 +145,94 @@ final class EventPosts {
     try (NodeSource.Arrival arrival = source.arrive()) {
       String sender = LiveSource.NO_WRITER;
       try {
-        Map<String, String> query = query(request);
-        sender = sender(query, request);
-        boolean declaresGap = query.containsKey("gap");
+        var query = PostQuery.of(request, source.source());
+        sender = query.sender();
         List<SourceRecord> records = read(request, node);
-        boolean needsWriter = !declaresGap || !records.isEmpty();
-        String writer =
-            needsWriter ? writer(source.source(), query, request) : LiveSource.NO_WRITER;
-        long untilMs = untilMs(source.source(), query, records.isEmpty() && !declaresGap);
-        boolean needsKey = source.source().shape().id() == null && !records.isEmpty();
-        answer =
-            arrival.save(
-                new LiveSource.Post(
-                    writer,
-                    records,
-                    arrival.arrivedMs(),
-                    untilMs,
-                    declaresGap,
-                    query.containsKey("last"),
-                    needsKey ? key(request).orElse(null) : null));
+        SourceRecord.Id key = key(request, source.source(), records).orElse(null);
+        answer = arrival.save(query.post(records, key, arrival.arrivedMs(), host.clock().nowMs()));
       } catch (IOException | RuntimeException refusal) {
-        source.refused(sender, reasonOf(refusal));
+        source.refused(sender, reasonOf(refusal), salvage(request, node, refusal));
         throw refusal;
       }
     }
-    switch (answer) {
-      case NodeSource.Saved(RecordCounts counts) -> request.json(ReportJson.write(counts));
-      case NodeSource.NotSaved(Outcome why) -> throw ingest.problemOf(request, why);
-    }
+    send(answer, request);
     metrics.acknowledged(System.nanoTime() - startNanos);
   }
 
-  private Optional<SourceRecord.Id> key(Request request) throws IOException {
+  private void send(NodeSource.Answer answer, Request request) throws IOException {
+    switch (answer) {
+      case NodeSource.Saved(RecordCounts counts) -> request.json(ReportJson.write(counts));
+      case NodeSource.NotSaved(Outcome why) -> throw ingest.problemOf(request, why);
+      case NodeSource.WriterIsAt(WriterPosition position, String refusal) -> {
+        Consumer<JsonGenerator> members =
+            out ->
+                out.writeNumberProperty("next", position.next())
+                    .writeStringProperty("until", position.until().orElse(null))
+                    .writeBooleanProperty("ended", position.hasEnded());
+        if (refusal != null) {
+          throw Problem.outOfTurn(refusal, members);
+        }
+        request.json(
+            Json.write(
+                out -> {
+                  members.accept(out.writeStartObject());
+                  out.writeEndObject();
+                }));
+      }
+    }
+  }
+
+  /** {@code GET /v1/nodes/NODE/writers/NAME}: where an exact writer goes on. */
+  void position(Request request, String name, String writer) throws IOException {
+    int node = nodeWithSource(request.grant(), name);
+    Source source = host.cluster().sources().at(node).orElseThrow();
+    if (!source.isExact() || !source.timing().writers().contains(writer)) {
+      throw Problem.notFound(
+          "%s gives %s no exact writer %s".formatted(Sources.FILE, name, Json.quote(writer)));
+    }
+    try {
+      send(ingest.requireLead(request, node).source().orElseThrow().positionOf(writer), request);
+    } catch (Problem problem) {
+      if (problem.location().isEmpty() || request.relayed()) {
+        throw problem;
+      }
+      leaders.forward(request, node, problem.location().orElseThrow());
+    }
+  }
+
+  private Optional<SourceRecord.Id> key(Request request, Source source, List<SourceRecord> records)
+      throws IOException {
     byte[] body = request.body(Ingest.MAX_BODY_BYTES, TOO_LARGE);
-    return request.header(KEY).map(key -> formats.idOfPost(key, body));
+    Optional<String> key =
+        source.isExact()
+            ? Optional.of("")
+            : request.header(KEY).filter(_ -> source.shape().id() == null && !records.isEmpty());
+    return key.map(it -> formats.idOfPost(it, body));
   }
 
-  private static Map<String, String> query(Request request) {
-    Map<String, String> query = request.parameters();
-    String refusedElsewhere = query.get(SourceLeaders.REFUSED);
-    if (refusedElsewhere != null && request.relayed()) {
-      throw Problem.badRequest(refusedElsewhere);
+  /** A shipper may drop a refused post, so the source must know which times it held. */
+  private RefusedPost salvage(Request request, int node, Exception refusal) {
+    Source source = host.cluster().sources().at(node).orElseThrow();
+    int status = refusal instanceof Problem problem ? problem.status() : 0;
+    if (source.isExact()
+        || source.isByArrival()
+        || !(refusal instanceof BadInput || List.of(400, 413, 503).contains(status))) {
+      return RefusedPost.unread();
     }
-    query.forEach(
-        (name, value) -> {
-          if (!name.equals("writer")
-              && !name.equals("until")
-              && !(List.of("gap", "last").contains(name) && value.equals("true"))) {
-            throw Problem.badRequest(
-                "the query may have writer=NAME, until=TIME, last=true and gap=true, but not "
-                    + Json.quote(name + "=" + value));
-          }
-        });
-    return query;
-  }
-
-  private static String writer(Source source, Map<String, String> query, Request request) {
-    List<String> writers = source.timing().writers();
-    String given = query.getOrDefault("writer", LiveSource.NO_WRITER);
-    if (!writers.isEmpty() && !writers.contains(given)) {
-      throw Problem.badRequest(
-          "?writer= must name one of this source's writers: " + String.join(", ", writers));
+    try {
+      byte[] body =
+          status == 413
+              ? request.bodyPrefix(PREFIX_BYTES)
+              : request.body(Ingest.MAX_BODY_BYTES, TOO_LARGE);
+      RefusedPost post = formats.salvage(request, node, body);
+      if (body.length > 0 && (status == 413 || PostQuery.tellsOfARefusal(request))) {
+        post.addUnreadPart();
+      }
+      return post;
+    } catch (IOException | Problem unreadable) {
+      refusal.addSuppressed(unreadable);
+      return RefusedPost.unread();
     }
-    return sender(query, request);
-  }
-
-  private static String sender(Map<String, String> query, Request request) {
-    String given = query.getOrDefault("writer", LiveSource.NO_WRITER);
-    return given.isEmpty() ? request.origin() : Source.writerCalled(given);
   }
 
   private List<SourceRecord> read(Request request, int node) throws IOException {
@@ -213,17 +245,5 @@ final class EventPosts {
         node,
         json -> json.read(body, node, host.clock().nowMs(), request.memory()::reserve),
         RecordFormats::anyIsPassedOver);
-  }
-
-  /** A network may hold a post for any time, so only its writer can say when it was sent. */
-  private long untilMs(Source source, Map<String, String> query, boolean saysNothingElse) {
-    String until = query.get("until");
-    if (until != null) {
-      return source.parseUntilMs(until, host.clock().nowMs());
-    } else if (saysNothingElse && !source.timing().writers().isEmpty()) {
-      throw Problem.badRequest(
-          "an empty post must say until when its writer has sent everything. Add until= and the writer's present time, such as until=2030-01-31T14:00:00Z");
-    }
-    return 0;
   }
 }

@@ -4,10 +4,12 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import obligo.formats.CursorRefused;
 import obligo.formats.Json;
 import obligo.model.Position;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 
 /** An answer other than success, thrown to be sent as {@code application/problem+json}. */
 final class Problem extends RuntimeException {
@@ -16,31 +18,21 @@ final class Problem extends RuntimeException {
   private final int status;
   private final String title;
   private final Map<String, String> headers;
-  private final @Nullable Position position;
-  private final @Nullable String limit;
+
+  /** Writes what it has beyond a title, a status and a detail. */
+  private final Consumer<JsonGenerator> members;
 
   private Problem(
       int status,
       String title,
       String detail,
       Map<String, String> headers,
-      @Nullable Position position) {
-    this(status, title, detail, headers, position, null);
-  }
-
-  private Problem(
-      int status,
-      String title,
-      String detail,
-      Map<String, String> headers,
-      @Nullable Position position,
-      @Nullable String limit) {
+      @Nullable Consumer<JsonGenerator> members) {
     super(detail, null, false, false);
     this.status = status;
     this.title = title;
     this.headers = headers;
-    this.position = position;
-    this.limit = limit;
+    this.members = members == null ? _ -> {} : members;
   }
 
   static Problem moved(String detail, URI location) {
@@ -86,7 +78,17 @@ final class Problem extends RuntimeException {
   }
 
   static Problem conflict(String detail, @Nullable Position next) {
-    return new Problem(409, "Conflict", detail, Map.of(), next);
+    return new Problem(
+        409, "Conflict", detail, Map.of(), next == null ? null : out -> write(next, out));
+  }
+
+  /** A conflict whose further members say where an exact writer goes on. */
+  static Problem outOfTurn(String detail, Consumer<JsonGenerator> members) {
+    return new Problem(409, "Conflict", detail, Map.of(), members);
+  }
+
+  private static void write(Position next, JsonGenerator out) {
+    out.writeNumberProperty("epoch", next.epoch()).writeNumberProperty("offset", next.offset());
   }
 
   static Problem gone(String detail) {
@@ -98,7 +100,12 @@ final class Problem extends RuntimeException {
   }
 
   static Problem overLimit(String limit, String detail, Position next) {
-    return new Problem(413, "Content Too Large", detail, Map.of(), next, limit);
+    return new Problem(
+        413,
+        "Content Too Large",
+        detail,
+        Map.of(),
+        out -> write(next, out.writeStringProperty("limit", limit)));
   }
 
   static Problem busy(String detail) {
@@ -143,13 +150,7 @@ final class Problem extends RuntimeException {
               .writeStringProperty("title", title)
               .writeNumberProperty("status", status)
               .writeStringProperty("detail", getMessage());
-          if (limit != null) {
-            out.writeStringProperty("limit", limit);
-          }
-          if (position != null) {
-            out.writeNumberProperty("epoch", position.epoch())
-                .writeNumberProperty("offset", position.offset());
-          }
+          members.accept(out);
           more.forEach(out::writeNumberProperty);
           out.writeEndObject();
         });

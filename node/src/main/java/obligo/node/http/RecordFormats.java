@@ -14,6 +14,7 @@ import obligo.node.deployment.Directory;
 import obligo.node.host.Host;
 import obligo.sources.RecordJson;
 import obligo.sources.RecordMaker;
+import obligo.sources.RefusedPost;
 import obligo.sources.Source;
 import obligo.sources.SourceRecord;
 
@@ -70,6 +71,11 @@ final class RecordFormats {
         return read.records;
       }
     }
+  }
+
+  RefusedPost salvage(Request request, int node, byte[] body) {
+    return schemas.read(
+        request, readers -> format(node, readers.vocabulary()).salvage(body, host.clock().nowMs()));
   }
 
   @SuppressWarnings("ReferenceEquality") // To compare them is to read every declaration.

@@ -66,18 +66,23 @@ final class SourceLeaders {
     if (ledHere.isPresent()) {
       ledHere.get().refused(why);
     } else if (beingTold.add(node)) {
-      Thread.startVirtualThread(() -> tellAnother(node, why, token));
+      Thread.startVirtualThread(
+          () -> {
+            try {
+              tellOfRefusal(node, why, new byte[0], token);
+            } finally {
+              beingTold.remove(node);
+            }
+          });
     }
   }
 
-  private void tellAnother(int node, String why, String token) {
+  /** The same with the start of the post, which the leader reads and does not save. It blocks. */
+  void tellOfRefusal(int node, String why, byte[] start, String token) {
     String target = pathOf(node) + "/events?" + REFUSED + "=" + URLEncoder.encode(why, UTF_8);
-    try {
-      findLeader(node, token)
-          .ifPresent(leader -> peers.call(leader, target, "", token, SILENCE_MS).close());
-    } finally {
-      beingTold.remove(node);
-    }
+    String body = new String(start, UTF_8);
+    findLeader(node, token)
+        .ifPresent(leader -> peers.call(leader, target, body, token, SILENCE_MS).close());
   }
 
   private Optional<String> findLeader(int node, String token) {

@@ -1,0 +1,53 @@
+package obligo.sources;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** Times that somebody may have come no further than. Each is waited for for a writer's retry. */
+final class Backlogs {
+  private static final long STEP_MS = 100;
+
+  private record Backlog(long reachedMs, long untilMs) {}
+
+  private final long retryMs;
+
+  /** Both times ascend, so the first is the one furthest behind. */
+  private final Deque<Backlog> all = new ArrayDeque<>();
+
+  Backlogs(Source.Timing timing) {
+    retryMs = timing.retryMs();
+  }
+
+  void add(long reachedMs, long nowMs) {
+    long untilMs = Math.ceilDiv(nowMs + retryMs, STEP_MS) * STEP_MS;
+    while (!all.isEmpty() && all.getLast().reachedMs >= reachedMs) {
+      all.removeLast();
+    }
+    if (all.isEmpty() || all.getLast().untilMs < untilMs) {
+      all.add(new Backlog(reachedMs, untilMs));
+    }
+  }
+
+  /** None is waited for longer because the clock has been set back. */
+  void clockWasSetBack(long ms) {
+    for (int left = all.size(); left > 0; left--) {
+      Backlog backlog = all.removeFirst();
+      all.add(new Backlog(backlog.reachedMs, backlog.untilMs - ms));
+    }
+  }
+
+  void advanceTo(long nowMs) {
+    while (!all.isEmpty() && all.getFirst().untilMs <= nowMs) {
+      all.removeFirst();
+    }
+  }
+
+  boolean isEmpty() {
+    return all.isEmpty();
+  }
+
+  /** The earliest that is still waited for, or the largest number. */
+  long earliestMs() {
+    return all.isEmpty() ? Long.MAX_VALUE : all.getFirst().reachedMs;
+  }
+}

@@ -1,0 +1,183 @@
+package obligo.sources;
+
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.model.EpochTimes;
+
+/**
+ * The times that may lack events, whatever the watermarks say. Each is waited for for a writer's
+ * retry, and then ends as a gap unless what was missing has come.
+ *
+ * <pre>
+ * doubt = writer from until margin slack isGap count mark*
+ * </pre>
+ */
+final class Doubts {
+  static final int TAG = 4;
+
+  /** With more, the earliest half become one gap. */
+  private static final int MOST = 4096;
+
+  /**
+   * The time from one millisecond through another.
+   *
+   * @param writer whose hole it is
+   * @param marginMs what is missing may be so much older than {@code fromMs}
+   * @param slackMs what is left of a hole is forgiven if it is no longer than this. 0 if it is none
+   * @param isGap false for a hole that may well be a pause, unless an old post falls into it
+   * @param marks of a refused post: see {@link RefusedPost#marks}
+   */
+  record Doubt(
+      String writer,
+      long fromMs,
+      long untilMs,
+      long marginMs,
+      long slackMs,
+      boolean isGap,
+      List<Long> marks) {
+    Doubt(long fromMs, long untilMs, List<Long> marks) {
+      this("", fromMs, untilMs, 0, 0, true, marks);
+    }
+
+    long earliestMs() {
+      return fromMs - marginMs;
+    }
+
+    private Doubt part(long from, long until, boolean endsAsGap) {
+      return new Doubt(writer, from, until, marginMs, slackMs, endsAsGap, marks);
+    }
+
+    private void write(ByteWriter out) {
+      out.writeText(writer);
+      LongStream.of(fromMs, untilMs, marginMs, slackMs).forEach(out::writeVarint);
+      out.writeBool(isGap);
+      out.writeVarint(marks.size());
+      marks.forEach(out::writeLong);
+    }
+
+    private static Doubt read(ByteReader in) {
+      return new Doubt(
+          in.readText(),
+          in.readVarint(),
+          in.readVarint(),
+          in.readVarint(),
+          in.readVarint(),
+          in.readBool(),
+          Stream.generate(in::readLong).limit(in.readCount()).toList());
+    }
+  }
+
+  final SavedMap<Doubt> open = new SavedMap<>(TAG, Doubt::write, Doubt::read);
+  final Backlogs awaited;
+  private final EpochTimes times;
+
+  Doubts(Source source) {
+    times = source.times();
+    awaited = new Backlogs(source.timing());
+  }
+
+  /** No epoch from this time on may end yet. */
+  long awaitedFromMs() {
+    return awaited.earliestMs();
+  }
+
+  /** Events of this time are lost, so there is nothing to wait for. */
+  void addGap(long fromMs, long untilMs) {
+    put(new Doubt(fromMs, untilMs, List.of()));
+  }
+
+  void add(Doubt doubt, long nowMs) {
+    put(doubt);
+    awaited.add(doubt.earliestMs(), nowMs);
+  }
+
+  /** A post that is refused again takes the place of its first refusal. */
+  private void put(Doubt doubt) {
+    String key = doubt.marks.isEmpty() ? doubt.writer + " " + doubt.fromMs : doubt.marks.toString();
+    Doubt before = open.view().getOrDefault(key, doubt);
+    open.put(
+        key,
+        doubt.part(
+            Math.min(before.fromMs, doubt.fromMs),
+            Math.max(before.untilMs, doubt.untilMs),
+            before.isGap || doubt.isGap));
+    if (open.view().size() > MOST) {
+      List<Doubt> earliest =
+          all().sorted(Comparator.comparingLong(Doubt::earliestMs)).limit(MOST / 2).toList();
+      open.removeIf(Set.copyOf(earliest)::contains);
+      addGap(
+          earliest.getFirst().earliestMs(),
+          earliest.stream().mapToLong(Doubt::untilMs).max().orElseThrow());
+    }
+  }
+
+  /** Withdraws the doubts about refused posts that have returned in these records. */
+  void saved(List<SourceRecord> records) {
+    Set<Long> missing = new HashSet<>();
+    all().forEach(doubt -> missing.addAll(doubt.marks));
+    if (missing.isEmpty()) {
+      return;
+    }
+    records.forEach(record -> RefusedPost.marksOf(record).forEach(missing::remove));
+    for (Map.Entry<String, Doubt> each : Map.copyOf(open.view()).entrySet()) {
+      Doubt doubt = each.getValue();
+      List<Long> left = doubt.marks.stream().filter(missing::contains).toList();
+      if (!left.isEmpty()) {
+        open.put(each.getKey(), new Doubt(doubt.fromMs, doubt.untilMs, left));
+      } else if (!doubt.marks.isEmpty()) {
+        open.remove(each.getKey());
+      }
+    }
+  }
+
+  /**
+   * Takes the times of a post out of its writer's holes. Returns whether it was older than the
+   * lateness explains, which shows that the writer's posts come out of order.
+   */
+  boolean fill(String writer, long fromMs, long untilMs, long nowMs) {
+    var holes = Map.copyOf(open.view().subMap(writer + " ", writer + "!"));
+    boolean isOutOfOrder = false;
+    for (Map.Entry<String, Doubt> each : holes.entrySet()) {
+      Doubt hole = each.getValue();
+      if (hole.slackMs > 0 && fromMs < hole.untilMs && untilMs > hole.fromMs) {
+        boolean isOld = fromMs < hole.untilMs - hole.marginMs;
+        isOutOfOrder |= isOld;
+        open.remove(each.getKey());
+        Stream.of(
+                hole.part(hole.fromMs, fromMs, hole.isGap || isOld),
+                hole.part(untilMs, hole.untilMs, hole.isGap || isOld))
+            .filter(part -> part.untilMs - part.fromMs > hole.slackMs)
+            .forEach(this::put);
+      }
+    }
+    if (isOutOfOrder) {
+      holes.values().forEach(hole -> awaited.add(hole.earliestMs(), nowMs));
+    }
+    return isOutOfOrder;
+  }
+
+  List<Coverage.Epochs> gapsBefore(long epoch) {
+    return all()
+        .filter(Doubt::isGap)
+        .map(
+            it ->
+                new Coverage.Epochs(times.epochAt(it.earliestMs()), times.epochAt(it.untilMs) + 1))
+        .filter(it -> it.from() < epoch)
+        .toList();
+  }
+
+  void dropBefore(long sealedUntilMs) {
+    open.removeIf(doubt -> doubt.untilMs < sealedUntilMs);
+  }
+
+  private Stream<Doubt> all() {
+    return open.view().values().stream();
+  }
+}

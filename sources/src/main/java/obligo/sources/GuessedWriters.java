@@ -1,0 +1,118 @@
+package obligo.sources;
+
+import java.util.List;
+import java.util.Optional;
+import obligo.sources.LiveSource.Post;
+
+/**
+ * Writers over HTTP whose watermarks are guessed from the times in their records. This is what
+ * casts doubt on such a guess: an outage of the source, a refused post, a silent process at which
+ * posts may hang, and a {@linkplain Holes hole} in a writer's times.
+ */
+abstract sealed class GuessedWriters implements WriterPolicy permits NamedWriters, AnyWriters {
+  private static final long SILENCE_IS_NOTICED_WITHIN_MS = 1000;
+
+  final SourceState state;
+  final Holes holes;
+
+  GuessedWriters(SourceState state) {
+    this.state = state;
+    holes = new Holes(state);
+  }
+
+  @Override
+  public long latenessMs() {
+    return state.lateness.ms();
+  }
+
+  @Override
+  public long claimedBy(String writer, long clockMs) {
+    return state.frontiers.claimedBy(writer, clockMs);
+  }
+
+  @Override
+  public boolean isSlowest(long claimedMs) {
+    return state.frontiers.before(claimedMs).isEmpty();
+  }
+
+  @Override
+  public Optional<String> whyHeld() {
+    return state.hold.reason();
+  }
+
+  @Override
+  public void noteUnknownPast(long nowMs) {
+    state.firstWatch.beginsBy(nowMs);
+  }
+
+  @Override
+  public void advanceTo(long nowMs) {
+    if (whyHeld().isPresent()) {
+      holes.endAllRuns();
+    }
+  }
+
+  @Override
+  public final void took(Post post, Batcher.Placed placed, long nowMs) {
+    state.doubts.saved(post.records());
+    state.firstWatch.saw(post.records(), post.untilMs(), state.batcher.nextEpoch());
+    long[] timesMs = credibleTimesMs(post);
+    long newestMs = 0;
+    for (long timeMs : timesMs) {
+      newestMs = Math.max(newestMs, timeMs);
+    }
+    reached(post, newestMs, placed.counts(), nowMs);
+    holes.posted(post.writer(), timesMs, post.untilMs(), state.writersTimeMs(nowMs), nowMs);
+    if (post.isLast()) {
+      holes.forget(post.writer());
+    }
+    if (newestMs < post.arrivedMs() - latenessMs() && newestMs >= state.sealedUntilMs()) {
+      state.frontiers.hasBacklog(newestMs, nowMs);
+    }
+  }
+
+  /** The post's writer has stated {@code newestMs} in a record, or 0. */
+  abstract void reached(Post post, long newestMs, RecordCounts counts, long nowMs);
+
+  /**
+   * A time from the future says nothing of how far its writer has come. If a post has no other, its
+   * writer's clock is fast, and it has come as far as the post's arrival.
+   */
+  private static long[] credibleTimesMs(Post post) {
+    long latestMs = post.arrivedMs() + SourceReport.MOST_LEAD_OF_A_CLOCK_MS;
+    long[] timesMs =
+        post.records().stream()
+            .mapToLong(SourceRecord::timeMs)
+            .filter(timeMs -> timeMs > 0 && timeMs <= latestMs)
+            .toArray();
+    return timesMs.length == 0 && post.newestMs() > 0 ? new long[] {post.arrivedMs()} : timesMs;
+  }
+
+  @Override
+  public void refused(String writer, RefusedPost post, long nowMs) {
+    long clockMs = state.writersTimeMs(nowMs);
+    if (post.mayHoldEvents() && post.untilMs(clockMs) >= state.sealedUntilMs()) {
+      long fromMs = post.fromMs(state.sealedUntilMs());
+      state.doubts.add(new Doubts.Doubt(fromMs, post.untilMs(clockMs), post.marks()), nowMs);
+    }
+  }
+
+  @Override
+  public void refusedUntilASeal(String writer, List<SourceRecord> records, long nowMs) {
+    refused(writer, RefusedPost.of(records), nowMs);
+    state.frontiers.hasBacklog(SourceRecord.oldestMs(records, nowMs), nowMs);
+  }
+
+  @Override
+  public void noteSilentProcess(long nowMs) {
+    state.doubts.awaited.add(
+        state.writersTimeMs(nowMs) - SILENCE_IS_NOTICED_WITHIN_MS - latenessMs(), nowMs);
+  }
+
+  @Override
+  public void finishedSaving(long beganMs, long nowMs) {
+    if (state.hold.isStall(nowMs - beganMs)) {
+      state.frontiers.hasBacklog(state.writersTimeMs(beganMs), nowMs);
+    }
+  }
+}

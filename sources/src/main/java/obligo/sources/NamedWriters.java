@@ -1,0 +1,54 @@
+package obligo.sources;
+
+import java.util.List;
+import java.util.stream.Stream;
+import obligo.sources.LiveSource.Post;
+
+/**
+ * Writers that {@code sources.json} lists. Each is taken to have sent all that is a lateness older
+ * than the greatest time that it has stated, and is waited for as long as it takes.
+ */
+final class NamedWriters extends GuessedWriters {
+  private final List<String> names;
+
+  NamedWriters(SourceState state) {
+    super(state);
+    names = state.source.timing().writers();
+  }
+
+  @Override
+  public Stream<Watermark> watermarks(long takenUntilMs, long nowMs) {
+    long clockMs = Math.min(takenUntilMs, nowMs);
+    return names.stream()
+        .map(name -> Watermark.at(state.frontiers.reachedBy(name, clockMs) - latenessMs()));
+  }
+
+  @Override
+  public int rankOf(String writer) {
+    return Math.max(0, names.indexOf(writer));
+  }
+
+  @Override
+  public Waiting waiting(long nowMs) {
+    return state.frontiers.waiting(nowMs);
+  }
+
+  @Override
+  public void begin(long lastServedMs, long nowMs) {
+    names.forEach(name -> holes.inherit(name, claimedBy(name, nowMs)));
+  }
+
+  @Override
+  void reached(Post post, long newestMs, RecordCounts counts, long nowMs) {
+    state.frontiers.wrote(post.writer(), newestMs);
+    state.frontiers.isAlive(post.writer(), post.untilMs());
+  }
+
+  @Override
+  public void skipTo(long timeMs) {
+    for (String name : names) {
+      state.frontiers.isAlive(name, timeMs);
+      holes.forget(name);
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package obligo.sources;
+
+import java.util.stream.Stream;
+import obligo.sources.LiveSource.Post;
+
+/**
+ * The partitions of a topic, each a named writer that a {@link TopicSource} posts for. A topic
+ * keeps what was not taken, so no outage or refusal holds its seals.
+ */
+final class PartitionWriters implements WriterPolicy {
+  private final SourceState state;
+
+  PartitionWriters(SourceState state) {
+    this.state = state;
+  }
+
+  @Override
+  public Stream<Watermark> watermarks(long takenUntilMs, long nowMs) {
+    long reachedMs =
+        state.frontiers.reachedByAll(state.writersTimeMs(Math.min(takenUntilMs, nowMs)));
+    long watchedMs = Math.min(reachedMs, state.offsets.scannedUntilMs().orElse(reachedMs));
+    return Stream.of(Watermark.at(watchedMs - latenessMs()));
+  }
+
+  @Override
+  public long latenessMs() {
+    return state.lateness.ms();
+  }
+
+  @Override
+  public long claimedBy(String writer, long clockMs) {
+    return state.frontiers.claimedBy(writer, clockMs);
+  }
+
+  @Override
+  public boolean isSlowest(long claimedMs) {
+    return state.frontiers.before(claimedMs).isEmpty();
+  }
+
+  @Override
+  public int rankOf(String writer) {
+    return Integer.parseInt(writer);
+  }
+
+  @Override
+  public Waiting waiting(long nowMs) {
+    Waiting named = state.frontiers.waiting(nowMs);
+    return new Waiting(
+        state.writersClock.aboutLag(latenessMs()).or(named::why), named.silentWriters());
+  }
+
+  @Override
+  public void begin(long lastServedMs, long nowMs) {
+    state.frontiers.keepOnly(state.offsets.writers());
+  }
+
+  @Override
+  public void advanceTo(long nowMs) {
+    state.hold.topicIsReadUntil(
+        Math.max(state.sealedUntilMs(), state.frontiers.reachedByAll(nowMs)));
+  }
+
+  @Override
+  public void took(Post post, Batcher.Placed placed, long nowMs) {
+    state.firstWatch.saw(post.records(), 0, state.batcher.nextEpoch());
+    long newestMs = post.newestMs();
+    if (newestMs > 0 && state.source.takesSilenceForIdleness()) {
+      state.writersClock.stated(newestMs, nowMs);
+    }
+    state.frontiers.wrote(post.writer(), newestMs);
+  }
+
+  @Override
+  public void skipTo(long timeMs) {
+    state.writersClock.startAgain();
+  }
+}

@@ -1,0 +1,219 @@
+package obligo.sources;
+
+import static obligo.sources.TestNode.record;
+import static obligo.sources.TestNode.sale;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.stream.IntStream;
+import obligo.model.Batch;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ExactWritersTest {
+  private static final String EXACT = "'time': '/ts', 'unit': 'ms', 'exact': true, 'writers': ";
+  static final String ONE = EXACT + "['a']";
+  private static final String TWO = EXACT + "['a', 'b']";
+
+  private static WriterPosition at(long next, long untilMs) {
+    return new WriterPosition(next, (Shop.NOON_MS + untilMs) * Timestamps.NANOS_IN_MS, false);
+  }
+
+  private static void assertOutOfTurn(ThrowingCallable post, String why, WriterPosition position) {
+    assertThatThrownBy(post)
+        .hasMessageContaining(why)
+        .isInstanceOfSatisfying(
+            OutOfTurn.class, it -> assertThat(it.position()).isEqualTo(position));
+  }
+
+  @Test
+  void itSealsUpToTheLeastUntilAtOnceAndNoFaultHoldsOrHurriesIt() {
+    var node = new TestNode(TWO);
+    node.runUntil(5_000);
+    node.post("a", 1, 5_000, sale(1, 150) + sale(2, 7_000));
+    node.runUntil(600_000);
+    assertThat(node.batches).isEmpty();
+    assertThat(node.status().waiting()).contains("behind: a, b.");
+
+    node.failOverFor(1_000);
+    node.refuse();
+    node.noteSilentReplica();
+    node.post("b", 1, 3_050, sale(3, 120));
+    node.setAllClocksForward(3_600_000);
+    node.runUntil(node.nowMs + 50);
+    assertThat(node.sealedUntilMs()).isEqualTo(3_000);
+    assertThat(node.sealedEvents()).containsExactly("3@100", "1@100");
+    assertThat(node.gaps()).isEmpty();
+  }
+
+  @Test
+  void theLastPostIsKnownForEverAndNoOtherContentPassesForIt() {
+    var node = new TestNode(ONE);
+    node.post("a", 1, 100, sale(1, 50));
+    node.post("a", 2, 200, sale(2, 150));
+    assertThat(node.post("a", 1, 100, sale(1, 50))).isEqualTo(new RecordCounts(0, 0, 1, 0));
+    node.runUntil(1_000_000);
+    node.failOverFor(1_000);
+
+    assertThat(node.post("a", 2, 200, sale(2, 150))).isEqualTo(new RecordCounts(0, 0, 1, 0));
+    assertOutOfTurn(() -> node.post("a", 2, 200, sale(3, 150)), "differs", at(3, 200));
+    assertOutOfTurn(() -> node.post("a", 2, 300, sale(2, 150)), "differs", at(3, 200));
+    assertOutOfTurn(() -> node.post("a", 2, 200, sale(2, 150), "last"), "differs", at(3, 200));
+    assertOutOfTurn(() -> node.post("a", 1, 900, sale(4, 800)), "from post 3", at(3, 200));
+    assertThat(node.sealedEvents()).containsExactly("1@0", "2@100");
+  }
+
+  @Test
+  void aPostThatIsAheadOrContradictsItsWriterChangesNothing() {
+    var node = new TestNode(ONE);
+    assertOutOfTurn(
+        () -> node.post("a", 2, 100, ""), "1 is the next", new WriterPosition(1, 0, false));
+    node.post("a", 1, 500, "");
+    assertOutOfTurn(
+        () -> node.post("a", 2, 900, sale(1, 600) + sale(2, 499)), "12:00:00.499Z", at(2, 500));
+    node.post("a", 2, 400, sale(1, 500) + record("noise", 2, 10));
+    assertThat(node.positionOf("a")).isEqualTo(at(3, 500));
+  }
+
+  @Test
+  void theTimeBeforeTheLastWriterBeganIsAGapAndStatesBeginOffInIt() {
+    var node = new TestNode(TWO);
+    node.beginAt(1_000);
+    node.runUntil(10_000);
+    node.post("a", 1, 10_000, record("opened", 1, 2_050));
+    node.failOverFor(1_000);
+    node.post("b", 1, 10_000, sale(2, 4_050));
+    node.failOverFor(1_000);
+    node.runUntil(13_000);
+    assertThat(node.startsOf(it -> it.end() == Batch.End.SEAL)).startsWith(4_100L);
+    assertThat(node.startsOf(Batch::restate)).containsExactly(2_000L);
+    assertThat(node.sealedUntilMs()).isEqualTo(10_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {ONE + "|1000", "'lateness': '0s', 'writers': ['a']|5000"})
+  void aWriterThatNeverBeganIsForgottenWithItsName(String members, long gapUntilMs) {
+    var node = new TestNode(TWO);
+    node.beginAt(1_000);
+    node.post("a", 1, 1_000, "");
+    node.restartAs(members, 4_000);
+    node.runUntil(20_000);
+    node.post("a", 2, 20_000, "");
+    node.runUntil(21_000);
+    assertThat(node.gaps()).hasSize((int) gapUntilMs / 100);
+    assertThat(node.sealedUntilMs()).isEqualTo(20_000);
+  }
+
+  @Test
+  void aWritersOwnGapCoversOnlyItsOwnTimeAndOutlastsAFailover() {
+    var node = new TestNode(TWO);
+    node.runUntil(9_000);
+    node.post("a", 1, 2_000, "");
+    node.post("a", 2, 2_300, "", "gap");
+    node.post("a", 3, 9_000, "");
+    node.post("b", 1, 1_000, "");
+    node.runUntil(9_100);
+    node.failOverFor(0);
+    node.post("b", 2, 9_000, "");
+    node.runUntil(9_200);
+    assertThat(node.gaps()).containsExactly(2_000L, 2_100L, 2_200L);
+  }
+
+  @Test
+  void aSkipIsAGapAndTheBacklogThatFollowsIsStillSaved() {
+    var node = new TestNode(ONE);
+    node.post("a", 1, 1_000, "");
+    node.runUntil(5_000);
+    var _ = node.take(LiveSource.NO_WRITER, "", true);
+    node.failOverFor(0);
+    node.runUntil(9_000);
+    assertThat(node.gaps()).hasSize(40).endsWith(4_900L);
+    assertThat(node.post("a", 2, 9_000, sale(1, 2_000) + sale(2, 6_000)))
+        .isEqualTo(new RecordCounts(2, 1, 0, 0));
+  }
+
+  @Test
+  void anEndedWriterIsNotWaitedForAndCannotComeBack() {
+    var node = new TestNode(TWO);
+    node.post("a", 1, 100, sale(1, 50), "last");
+    node.post("b", 1, 700, "");
+    node.runUntil(5_000);
+    node.failOverFor(0);
+    assertThat(node.sealedUntilMs()).isEqualTo(700);
+    assertThat(node.post("a", 1, 100, sale(1, 50), "last").repeated()).isOne();
+    assertThatThrownBy(() -> node.post("a", 2, 5_000, "")).hasMessageContaining("has ended");
+    node.post("b", 2, 800, "", "last");
+    node.runUntil(6_000);
+    assertThat(node.sealedUntilMs()).isEqualTo(6_000);
+  }
+
+  @Test
+  void aLeaderWithAnOlderListStillWaitsForAnAddedWriterUntilASkip() {
+    var node = new TestNode(ONE);
+    node.post("a", 1, 1_000, "");
+    node.runUntil(2_000);
+    node.restartAs(TWO, 0);
+    node.post("b", 1, 1_500, "");
+    node.restartAs(ONE, 0);
+    node.post("a", 2, 9_000, "");
+    node.runUntil(3_000);
+    assertThat(node.sealedUntilMs()).isEqualTo(1_500);
+    assertThat(node.gaps()).as("before b began").hasSize(5).startsWith(1_000L);
+
+    var _ = node.take(LiveSource.NO_WRITER, "", true);
+    node.failOverFor(0);
+    node.runUntil(9_000);
+    assertThat(node.sealedUntilMs()).isEqualTo(9_000);
+  }
+
+  @Test
+  void aRestoreIsAGapUpToAnyTimeThatALostPostCouldHold() {
+    var node = new TestNode(ONE + ", 'max_ahead': '3s'");
+    node.post("a", 1, 1_000, "");
+    node.runUntil(2_000);
+    node.restoreAfter(3_000);
+    node.runUntil(20_000);
+    node.post("a", 2, 20_000, "");
+    node.runUntil(21_000);
+    assertThat(node.gaps()).hasSize(70).startsWith(1_000L).endsWith(7_900L);
+  }
+
+  @Test
+  void whatALostJournalWasJudgedOnIsNotTakenAgain() {
+    var node = new TestNode(ONE);
+    node.noteJudgedUntil(4_000);
+    assertOutOfTurn(() -> node.post("a", 1, 5_000, sale(1, 3_000)), "sent all", at(1, 4_000));
+  }
+
+  @Test
+  void withNoRoomForEpochsTheWriterThatIsAheadWaitsForTheOther() {
+    var node = new TestNode(TWO, 128_000, EpochLimits.NONE);
+    node.runUntil(60_000);
+    IntStream.range(0, 50).forEach(n -> node.post("a", n + 1, n * 1_000L, sale(n, n * 1_000L)));
+    assertThatThrownBy(() -> node.post("a", 51, 50_000, sale(50, 50_000)))
+        .isInstanceOf(NoRoomForRecords.class);
+    node.post("b", 1, 51_000, sale(51, 51_000));
+    node.runUntil(60_100);
+    assertThat(node.post("a", 51, 50_000, sale(50, 50_000)).saved()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        ONE + ", 'lateness': '1s'|means nothing for exact writers",
+        ONE + ", 'id': '/n'|means nothing for exact writers",
+        EXACT + "'any'|must be a list of names",
+        "'time': '/ts', 'exact': true|lists the names",
+        "'time': 'arrival', 'exact': true, 'writers': ['a']|must point to each record's time"
+      })
+  void settingsThatWouldBeGuessesAreRefused(String members, String why) {
+    assertThatThrownBy(() -> Shop.source(members)).hasMessageContaining(why);
+  }
+}
