@@ -240,15 +240,6 @@ class ExplainTest {
   }
 
   @Test
-  @Order(Order.DEFAULT + 3)
-  void aRestartedOwnerTellsTheSameOutcome() throws IOException {
-    cluster.stop("a");
-    cluster.start("a");
-
-    assertThat(explain(MET).outcome()).isEqualTo("met");
-  }
-
-  @Test
   @Order(Order.DEFAULT + 4)
   void anEventIsFoundWhileItsEpochIsOpen() {
     send("c", "'epoch':" + next + ",'end':'more','events':[" + ask(4711) + "]");

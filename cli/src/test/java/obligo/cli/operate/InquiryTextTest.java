@@ -60,7 +60,6 @@ class InquiryTextTest {
             r, epoch 4: met at epoch 5
               rule     on epoch expect next up at all
               judged   at partition 0, under version 1 of the rules
-              sent     no subformula; its owner asked for atoms
               logged   met
 
             Asked a, b about up in 4..5

@@ -1,7 +1,5 @@
 package obligo.engine.heap;
 
-import java.util.concurrent.atomic.AtomicInteger;
-
 /** One process's heap, as its replicas and their monitors divide it. Any thread may call it. */
 public final class ProcessHeap {
   private static final int PERCENT_BESIDE_SOURCES = 90;
@@ -17,7 +15,7 @@ public final class ProcessHeap {
 
   private final long bytes;
   private final int seats;
-  private final AtomicInteger monitors = new AtomicInteger();
+  private int monitors;
 
   /** {@code seats} is how many replicas the process holds. It may come to lead them all. */
   public ProcessHeap(long bytes, int seats) {
@@ -42,18 +40,22 @@ public final class ProcessHeap {
   }
 
   /** What the source of each node that this process leads may hold. Followers hold nothing. */
-  public long roomOfASource() {
-    return bytes / 100 * SOURCES_PERCENT / Math.max(1, monitors.get());
+  public synchronized long roomOfASource() {
+    return bytes / 100 * SOURCES_PERCENT / Math.max(1, monitors);
   }
 
   /** What each monitor that runs now may hold of a share. Followers hold nothing. */
-  public long roomOfAMonitor(HeapShare share) {
-    return share.of(bytes) / Math.max(1, monitors.get());
+  public synchronized long roomOfAMonitor(HeapShare share) {
+    return share.of(bytes) / Math.max(1, monitors);
   }
 
   /** For a monitor that is about to start. Close it, once, when that has stopped. */
-  public Account open() {
-    monitors.incrementAndGet();
-    return monitors::decrementAndGet;
+  public synchronized Account open() {
+    monitors++;
+    return this::leave;
+  }
+
+  private synchronized void leave() {
+    monitors--;
   }
 }

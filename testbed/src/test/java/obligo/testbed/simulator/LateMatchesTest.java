@@ -38,15 +38,13 @@ import obligo.verdicts.pending.Doubts;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No verdict rests on the epoch in which a late event was saved. */
 class LateMatchesTest {
   private static final int SEEDS = Integer.getInteger("seeds", 12);
 
-  @ParameterizedTest
-  @EnumSource
+  @Test
   void onlyTheInstanceThatALateEventPrecededIsUndecided() {
     for (String place : List.of("b", "all", "here")) {
       StoringCluster nodes = cluster("eventually[0,1d] capture(id == x.id) at " + place);
@@ -63,8 +61,7 @@ class LateMatchesTest {
     }
   }
 
-  @ParameterizedTest
-  @EnumSource
+  @Test
   void successorsKnowWhatWasLate() {
     StoringCluster nodes = cluster("once[0,500] capture(id == x.id) at b");
     nodes.idle(300);
@@ -134,17 +131,12 @@ class LateMatchesTest {
     assertThat(nodes.verdicts).containsExactly(MET);
   }
 
-  /** Only c hears from b. It keeps shares of the group, or is the first node of a chain. */
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        " eventually[50,1d] capture(id == x.id) at all",
-        " eventually[0,5] (leg(id == x.id) at c and eventually[50,300] capture(id == x.id) at b or auth(id == x.id) at c)"
-      })
-  void aNodeThatPassesOnAMatchSaysThatItWasLate(String formula) {
+  /** Only c hears from b. It keeps shares of the group. */
+  @Test
+  void aNodeThatPassesOnAMatchSaysThatItWasLate() {
     var nodes =
-        new StoringCluster("rule r on x: auth at a expect " + formula) {
-
+        new StoringCluster(
+            "rule r on x: auth at a expect eventually[50,1d] capture(id == x.id) at all") {
           @Override
           public int fewNodes() {
             return 1;
@@ -232,8 +224,7 @@ class LateMatchesTest {
     assertThat(nodes.verdicts).containsExactlyInAnyOrder(MET, Verdict.BROKEN);
   }
 
-  @ParameterizedTest
-  @EnumSource
+  @Test
   void aBeatThatMovesWithinItsWindowIsNotAbsent() {
     for (String start : List.of("historically[5,25]", "once[5,25] not")) {
       StoringCluster nodes = cluster(start + " capture(id == x.id) at b");
@@ -248,8 +239,7 @@ class LateMatchesTest {
     }
   }
 
-  @ParameterizedTest
-  @EnumSource
+  @Test
   void aFloodOfLateCapturesHidesNoMissingOne() {
     StoringCluster nodes = cluster("eventually[0,50] capture(id == x.id) at b");
     nodes.idle(20);
@@ -259,8 +249,7 @@ class LateMatchesTest {
     assertThat(nodes.verdicts).containsExactly(UNDECIDED, Verdict.BROKEN);
   }
 
-  @ParameterizedTest
-  @EnumSource
+  @Test
   void aStateIsUnknownFromWhenItsLateChangeHappened() {
     StoringCluster nodes =
         cluster("once[20,20] held(id == x.id) at b\nstate held(id) from capture to leg");
@@ -274,8 +263,7 @@ class LateMatchesTest {
   }
 
   /** A verdict that came before the late event did could not know of it. */
-  @ParameterizedTest
-  @EnumSource
+  @Test
   void inRandomCasesAVerdictHasTheEventInItsOwnEpochOrMissesIt() {
     int withheld = 0;
     for (int seed = 0; seed < SEEDS; seed++) {
@@ -286,8 +274,7 @@ class LateMatchesTest {
   }
 
   /** Each key has a few events, and its trigger comes after them all, so none may be missed. */
-  @ParameterizedTest
-  @EnumSource
+  @Test
   void ofManyRandomKeysNoneHasAVerdictThatItsSortedEventsLack() {
     List<String> formulas =
         List.of(

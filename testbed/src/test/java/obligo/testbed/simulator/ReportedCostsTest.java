@@ -25,8 +25,6 @@ import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * The cases of bugs about work or disk that never ends, as they were reported. Those that take half
@@ -34,8 +32,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  */
 class ReportedCostsTest {
   /** H1. Rates, processors and budgets are a 120th of the usual. */
-  @ParameterizedTest
-  @EnumSource
+  @Test
   @TakesMinutes
   void hubsThatWerePausedForAMinuteCatchUp() {
     int nodes = 48;
@@ -161,8 +158,7 @@ class ReportedCostsTest {
   }
 
   /** P4. The look-back of 30 days is removed at epoch 100, and the nodes restart at 3,000. */
-  @ParameterizedTest
-  @EnumSource
+  @Test
   void removingARuleFreesTheJournals() {
     String kept =
         """

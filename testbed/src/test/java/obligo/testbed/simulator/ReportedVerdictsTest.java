@@ -20,8 +20,7 @@ import obligo.model.Position;
 import obligo.model.Topology;
 import obligo.model.Verdict;
 import obligo.transport.Address;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.api.Test;
 
 /** The cases of bugs about wrong or missing verdicts, as they were reported. */
 class ReportedVerdictsTest {
@@ -45,8 +44,7 @@ class ReportedVerdictsTest {
   private final List<Verdict> verdicts = new ArrayList<>();
 
   /** W2. A fitting {@code ack} crosses a new subscription at one of the ledger's phases. */
-  @ParameterizedTest
-  @EnumSource
+  @Test
   void aFeedThatBeginsHidesNoMatch() {
     for (int delayMs : List.of(1, 5, 10, 20, 30, 40)) {
       for (int phaseMs = 0; phaseMs < 100; phaseMs += 5) {
@@ -61,8 +59,7 @@ class ReportedVerdictsTest {
   }
 
   /** W19. The dead process's request arrives at 9 s, and the notice to its successor is lost. */
-  @ParameterizedTest
-  @EnumSource
+  @Test
   void aLateRequestForTheLeaseDoesNotCutOffAnIdleNode() {
     var time = new VirtualTime();
     VirtualCluster cluster =
