@@ -47,7 +47,7 @@ public final class NodeMonitor implements Monitor {
   /** It looks so often whether a throttle or a pause has been lifted. */
   private static final int REVIEW_EVERY_MS = 250;
 
-  /** The owner has one part in so many of its budget while the settler has work left. */
+  /** The owner has one part in so many of its budget while the settler is behind the present. */
   private static final int OWNERS_PART = 8;
 
   private final MonitorContext context;
@@ -216,9 +216,11 @@ public final class NodeMonitor implements Monitor {
             : context.throttle().allow(started, Math.min(journal.next(), plannedBefore));
     timeTheRecord();
     leased.setUnhurried(!records.mayRide(nowMs) && !lasting.takesOverFromBehind());
-    // A node that falls behind should make only its own instances late.
+    // A node that falls behind should make only its own instances late. Another node's backlog,
+    // which its settler answers from the past, should not.
     int budget = context.limits().workAStep();
-    boolean isBehind = leased.step(end, isLeft ? Math.max(2, budget / OWNERS_PART) : budget, nowMs);
+    int ofTheOwner = settler.isBehind() ? Math.max(2, budget / OWNERS_PART) : budget;
+    boolean isBehind = leased.step(end, ofTheOwner, nowMs);
     // What a new epoch asks leaves at the end of this step, so costly rules wait for the next.
     if (isBehind || producer.pending().firstIncomplete() == started) {
       leased.judgeDeferred();
@@ -390,9 +392,9 @@ public final class NodeMonitor implements Monitor {
     return transport.spoiled();
   }
 
-  /** For the simulator: names the instances that sleep, though their answers prove a verdict. */
+  /** For the simulator: see {@link EventOwner#audit}. */
   public List<String> auditSleepers() {
-    return owner == null ? List.of() : owner.auditSleepers();
+    return owner == null ? List.of() : owner.audit();
   }
 
   /** Where the sessions reach this monitor. */

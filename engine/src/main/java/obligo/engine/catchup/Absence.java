@@ -45,6 +45,7 @@ record Absence(Set<Source> sources, long from, Probe probe) {
     Obligations at(int node, long epoch) {
       var batch = new Obligations(new int[] {node});
       batch.add(batch.number(question), keyHigh, keyLow, arguments, epoch, epoch);
+      batch.setOverdue();
       return batch;
     }
   }

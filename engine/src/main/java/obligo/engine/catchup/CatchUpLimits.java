@@ -105,6 +105,16 @@ public record CatchUpLimits(
     return workAStep / 2;
   }
 
+  /** So many parked instances would come back from the store in one step. */
+  int fewParked() {
+    return workAStep / 16;
+  }
+
+  /** Usually almost ten minutes, which journals keep anyway unless they are told otherwise. */
+  long longestParkedEpochs() {
+    return 90L * absentEpochs;
+  }
+
   int reviewEveryMs() {
     return graceMs / 4;
   }

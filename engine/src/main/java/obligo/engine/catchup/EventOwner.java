@@ -8,10 +8,12 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import obligo.engine.late.LateTriggers;
 import obligo.engine.live.Chosen;
 import obligo.engine.owner.Handover;
 import obligo.engine.owner.InstanceRoom;
+import obligo.engine.owner.InstanceState;
 import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.SlowLanes;
 import obligo.engine.owner.Waits;
@@ -142,7 +144,7 @@ public final class EventOwner {
     long oldBefore = journal.next() - limits.absentEpochs();
     // A close says nothing of how far the others should be, and ends the growth of the heap too.
     paths.beginStep(present - limits.absentEpochs(), journal.next(), nowMs);
-    durable.noteShortage(needsTheStore());
+    paths.noteShortage(needsTheStore());
     paths.lanes.setClosing(isClosing());
     // What has been asked is judged first, so a backlog waits in the journal and not in the heap.
     workDone += paths.judgeSome(budget);
@@ -155,10 +157,11 @@ public final class EventOwner {
       isLeft = repeat(budget / 2, () -> declareSome(end, budget / 2, nowMs));
       paths.openChosen();
     }
+    boolean isPresentLeft = isLeft && pending.firstIncomplete() >= oldBefore;
     if (mayOpenOld) {
       isLeft |= repeat(budget / 2, () -> recoverSome(budget / 2));
       paths.openChosen();
-      isLeft |= repeat(budget / 2, this::resumeParked);
+      isLeft |= !isPresentLeft && repeat(budget / 2, this::resumeParked);
       isLeft |= repeat(budget / 2, () -> releaseHeld(budget / 2));
     }
     workDone += paths.judgeSome(2 * budget);
@@ -225,9 +228,24 @@ public final class EventOwner {
     return owed == null ? Epochs.FOREVER : owed.epoch;
   }
 
-  /** Names the instances that have no news, though their answers prove a verdict. */
-  public List<String> auditSleepers() {
-    return paths.auditSleepers();
+  /**
+   * Names the instances that have no news though their answers prove a verdict, and those that are
+   * not in just one {@link InstanceState}.
+   */
+  public List<String> audit() {
+    List<String> misplaced =
+        paths
+            .beginAudit()
+            .faults(
+                pending, (epoch, entry, rule) -> isOwed(epoch, entry) || isDurable(epoch, rule));
+    return Stream.concat(paths.auditSleepers().stream(), misplaced.stream()).toList();
+  }
+
+  /** Whether an entry's instances are {@link InstanceState#DECLARED}. */
+  private boolean isOwed(long epoch, int entry) {
+    return (epoch >= nextToRecover && epoch < firstOwnEpoch)
+        || Stream.of(recovering, declared)
+            .anyMatch(owed -> owed != null && owed.epoch == epoch && entry >= owed.next);
   }
 
   public Waits waits() {
@@ -382,18 +400,18 @@ public final class EventOwner {
       return 0;
     }
     paths.jobs.noteReturn();
-    return reopen(resumed.epoch, resumed.entriesAndRules, /* areAdmitted= */ false);
+    return reopen(resumed.epoch, resumed.entriesAndRules, InstanceState.PARKED);
   }
 
   private long releaseHeld(int budget) {
     HeldRules.Released released = paths.held.release(budget);
     return released == null
         ? 0
-        : reopen(released.epoch(), released.entriesAndRules(), /* areAdmitted= */ true);
+        : reopen(released.epoch(), released.entriesAndRules(), InstanceState.HELD);
   }
 
-  /** Opens instances that have waited in the journal. */
-  private long reopen(long epoch, IntList entriesAndRules, boolean areAdmitted) {
+  /** Opens instances that have waited in the journal. Held ones have been given their room. */
+  private long reopen(long epoch, IntList entriesAndRules, InstanceState from) {
     EpochInstances instances = pending.epochInstances(epoch);
     if (instances == null) {
       return 1;
@@ -406,13 +424,13 @@ public final class EventOwner {
       if (slot >= 0
           && instances.isOpen(entry, slot)
           && !isDurable(epoch, rule)
-          && (areAdmitted || paths.held.admit(versionAt(epoch), rule, epoch, entry))) {
+          && (from == InstanceState.HELD || admit(from, versionAt(epoch), rule, epoch, entry))) {
         chosen.add(entry, slot, rule);
       }
     }
     Batch saved = chosen.size() == 0 ? Batch.sealed(epoch, List.of()) : readIfKept(epoch);
     chosen.isOverdue = true;
-    open(chosen, saved, areAdmitted && (epoch >= firstOwnEpoch || fillsASlab(instances)));
+    open(chosen, from, saved, epoch >= firstOwnEpoch || fillsASlab(instances));
     paths.openChosen();
     return 1L + chosen.events.size() + entriesAndRules.size() / 2;
   }
@@ -503,13 +521,13 @@ public final class EventOwner {
               slot,
               Verdict.UNDECIDED,
               new Evidence(null, PendingInstances.TRIGGER_LOST));
-        } else if (paths.held.admit(version, rule, owed.epoch, entry)) {
+        } else if (admit(InstanceState.DECLARED, version, rule, owed.epoch, entry)) {
           chosen.add(entry, slot, rule);
         }
       }
     }
     chosen.isOverdue = checksTriggers || owed.epoch < delayedBefore;
-    open(chosen, owed.saved, !checksTriggers || fillsASlab(instances));
+    open(chosen, InstanceState.DECLARED, owed.saved, !checksTriggers || fillsASlab(instances));
     return work;
   }
 
@@ -524,16 +542,27 @@ public final class EventOwner {
     return trigger != null && pending.triggers(instances, entry, trigger);
   }
 
-  private void open(Chosen chosen, Batch saved, boolean mayBeLive) {
+  /** Returns true if an instance may be opened now. Otherwise it is held. */
+  private boolean admit(InstanceState from, int version, int rule, long epoch, int entry) {
+    if (paths.held.admit(version, rule, epoch, entry)) {
+      return true;
+    }
+    from.requireMoveTo(InstanceState.HELD);
+    return false;
+  }
+
+  private void open(Chosen chosen, InstanceState from, Batch saved, boolean mayBeLive) {
     chosen.events = saved.events();
     boolean hasLate =
         saved.lateEvents() > 0
             && IntStream.range(0, chosen.size())
                 .anyMatch(at -> chosen.declared.index(chosen.entry(at)) < saved.lateEvents());
     if (mayBeLive && !hasLate && limits.opensLive()) {
+      from.requireMoveTo(InstanceState.LIVE);
       paths.choose(chosen);
       return;
     }
+    from.requireMoveTo(InstanceState.IN_A_JOB);
     long epoch = chosen.declared.epoch();
     for (int at = 0; at < chosen.size(); at++) {
       int index = chosen.declared.index(chosen.entry(at));

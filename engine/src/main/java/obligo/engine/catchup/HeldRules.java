@@ -11,6 +11,7 @@ import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import obligo.engine.owner.Handover;
 import obligo.engine.owner.InstanceRoom;
+import obligo.engine.owner.InstanceVisitor;
 import obligo.engine.owner.SlowLanes;
 import obligo.engine.owner.SlowLanes.Rule;
 import obligo.engine.rules.Plans;
@@ -187,6 +188,13 @@ final class HeldRules {
         .mapToLong(run -> run.epoch)
         .min()
         .orElse(Epochs.FOREVER);
+  }
+
+  void visit(InstanceVisitor visitor) {
+    queues.forEach(
+        (rule, queue) ->
+            queue.runs.forEach(
+                run -> run.forEach(entry -> visitor.visit(run.epoch, entry, rule.number()))));
   }
 
   void forEach(ObjLongConsumer<Rule> visitor) {

@@ -1,6 +1,7 @@
 package obligo.engine.catchup;
 
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 
 /** The entries of one epoch whose instances of one rule are held, in about a byte each. */
 final class HeldRun {
@@ -48,16 +49,36 @@ final class HeldRun {
 
   /** Removes the entry that was added first. */
   int take() {
-    byte distance = coded[head++];
-    lastTaken = distance == WHOLE ? 0 : lastTaken + distance;
-    for (int shift = 0; distance == WHOLE && shift < Integer.SIZE; shift += Byte.SIZE) {
-      lastTaken |= Byte.toUnsignedInt(coded[head++]) << shift;
-    }
+    lastTaken = entryAt(head, lastTaken);
+    head = after(head);
     size--;
     if (size > 0 && head > end - head) {
       resize();
     }
     return lastTaken;
+  }
+
+  void forEach(IntConsumer entries) {
+    int entry = lastTaken;
+    for (int at = head; at < end; at = after(at)) {
+      entry = entryAt(at, entry);
+      entries.accept(entry);
+    }
+  }
+
+  private int entryAt(int at, int entryBefore) {
+    if (coded[at] != WHOLE) {
+      return entryBefore + coded[at];
+    }
+    int entry = 0;
+    for (int i = 0; i < Integer.BYTES; i++) {
+      entry |= Byte.toUnsignedInt(coded[at + 1 + i]) << (i * Byte.SIZE);
+    }
+    return entry;
+  }
+
+  private int after(int at) {
+    return at + 1 + (coded[at] == WHOLE ? Integer.BYTES : 0);
   }
 
   private void resize() {

@@ -58,7 +58,7 @@ final class InstanceRows {
 
   /** It is an error to move an instance that has left this job. */
   void leave(int row, InstanceState next) {
-    (held.get(row) ? InstanceState.CATCH_UP : InstanceState.DECIDED).requireMoveTo(next);
+    (held.get(row) ? InstanceState.IN_A_JOB : InstanceState.DECIDED).requireMoveTo(next);
     held.clear(row);
   }
 

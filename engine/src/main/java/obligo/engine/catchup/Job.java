@@ -13,6 +13,7 @@ import obligo.engine.owner.Handover;
 import obligo.engine.owner.InstanceHolder;
 import obligo.engine.owner.InstanceRoom;
 import obligo.engine.owner.InstanceState;
+import obligo.engine.owner.InstanceVisitor;
 import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.SlowLanes;
 import obligo.engine.owner.Waits;
@@ -181,8 +182,15 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
   }
 
   @Override
-  public void evict(Consumer<OpenInstance> taker) {
-    handBack(_ -> true, taker);
+  public void visit(InstanceVisitor visitor) {
+    IntStream.range(0, rows.size())
+        .filter(rows::isOpen)
+        .forEach(row -> visitor.visit(rows.epoch[row], rows.entry[row], rows.rule[row].number()));
+  }
+
+  @Override
+  public void evict(InstanceState next, Consumer<OpenInstance> taker) {
+    giveUp(_ -> true, next, taker);
   }
 
   void wake(int row) {
@@ -271,12 +279,16 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
     return !woken.get(row) && !deferred.get(row);
   }
 
-  /** Gives up the open instances of the chosen rules, and forgets their answers. */
+  /** Gives up the open instances of the chosen rules for another job, and forgets their answers. */
   void handBack(IntPredicate rules, Consumer<OpenInstance> taker) {
+    giveUp(rules, InstanceState.IN_A_JOB, taker);
+  }
+
+  private void giveUp(IntPredicate rules, InstanceState next, Consumer<OpenInstance> taker) {
     for (int row = 0; row < rows.size(); row++) {
       if (rows.isOpen(row) && rules.test(rows.rule[row].number())) {
         taker.accept(rows.instance(row));
-        leave(row, InstanceState.CATCH_UP);
+        leave(row, next);
       }
     }
   }
@@ -289,7 +301,7 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
     firstUnoffered = Epochs.FOREVER;
     for (int row = 0; row < rows.size(); row++) {
       if (rows.isOpen(row) && durable.has(rows.epoch[row], plan.rule(rows.rule[row].number()))) {
-        leave(row, InstanceState.DURABLE);
+        leave(row, InstanceState.STORED);
       } else if (rows.epoch[row] >= durable.before()) {
         firstUnoffered = Math.min(firstUnoffered, rows.epoch[row]);
       }
@@ -312,7 +324,7 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
           && end < overdueBefore
           && isAsleep(row)
           && parked.offer(rows.instance(row), Absence.of(awaited))) {
-        leave(row, InstanceState.CATCH_UP);
+        leave(row, InstanceState.PARKED);
       } else {
         firstWindowEnd = Math.min(firstWindowEnd, end);
       }

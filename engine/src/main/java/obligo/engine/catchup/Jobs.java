@@ -81,7 +81,12 @@ final class Jobs {
 
   /** How long a peer has to answer, before what waits for it may be parked. */
   long patienceMs() {
-    return nowMs < patientUntilMs ? longGraceMs() : owner.limits().graceMs();
+    return hasSeenAReturn() ? longGraceMs() : owner.limits().graceMs();
+  }
+
+  /** Whether parked instances have lately been resumed. */
+  boolean hasSeenAReturn() {
+    return nowMs < patientUntilMs;
   }
 
   /** Notes that a peer has answered for which instances were parked. */

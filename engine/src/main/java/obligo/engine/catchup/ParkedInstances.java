@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import obligo.engine.owner.Handover;
+import obligo.engine.owner.InstanceVisitor;
 import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.Waits;
 import obligo.engine.rules.Plans;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * epoch that it reads. Meanwhile an absent node is asked one question for all of them.
  */
 final class ParkedInstances {
+  private static final int EPOCH_BYTES = 128;
+  private static final int INSTANCE_BYTES = 2 * Integer.BYTES;
 
   /** The parked instances of one epoch, as pairs of an entry and a rule. */
   static final class Epoch {
@@ -41,6 +44,10 @@ final class ParkedInstances {
 
     private Epoch(long epoch) {
       this.epoch = epoch;
+    }
+
+    private int size() {
+      return entriesAndRules.size() / 2;
     }
 
     /** Returns whether none is left. */
@@ -108,7 +115,7 @@ final class ParkedInstances {
     List.copyOf(bySources.values()).forEach(each -> each.resume(Long.MAX_VALUE));
   }
 
-  /** The next epoch whose instances should go to a job again, if any. */
+  /** The next epoch whose instances should be opened again, if any. */
   @Nullable Epoch takeResumed() {
     return resumed.poll();
   }
@@ -118,6 +125,31 @@ final class ParkedInstances {
             resumed.stream().map(each -> each.epoch),
             bySources.values().stream().map(each -> each.epochs.firstKey()))
         .reduce(Epochs.FOREVER, Math::min);
+  }
+
+  /** How many there are, with those that have been resumed and not yet taken. */
+  long size() {
+    return epochs().mapToLong(Epoch::size).sum();
+  }
+
+  /** The heap that they take, by estimate. */
+  long bytes() {
+    return epochs().mapToLong(each -> EPOCH_BYTES + (long) INSTANCE_BYTES * each.size()).sum();
+  }
+
+  void visit(InstanceVisitor visitor) {
+    for (Epoch parked : epochs().toList()) {
+      IntArrayList pairs = parked.entriesAndRules;
+      for (int i = 0; i < pairs.size(); i += 2) {
+        visitor.visit(parked.epoch, pairs.getInt(i), pairs.getInt(i + 1));
+      }
+    }
+  }
+
+  private Stream<Epoch> epochs() {
+    return Stream.concat(
+        resumed.stream(),
+        bySources.values().stream().flatMap(each -> each.epochs.values().stream()));
   }
 
   void countWaits(Plans plans, Waits waits) {
@@ -188,7 +220,7 @@ final class ParkedInstances {
         }
         epochs.remove(first.epoch);
         resumed.add(first);
-        taken += first.entriesAndRules.size() / 2;
+        taken += first.size();
       }
       probed = -1;
       review();

@@ -1,9 +1,11 @@
 package obligo.engine.catchup;
 
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import obligo.engine.live.CatchUp;
@@ -15,6 +17,7 @@ import obligo.engine.owner.Awaited;
 import obligo.engine.owner.Handover;
 import obligo.engine.owner.InstanceHolder;
 import obligo.engine.owner.InstanceRoom;
+import obligo.engine.owner.InstanceState;
 import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.SlowLanes;
 import obligo.engine.owner.Waits;
@@ -22,6 +25,7 @@ import obligo.engine.rules.Plans;
 import obligo.logic.Facts;
 import obligo.model.Epochs;
 import obligo.planner.Plan;
+import obligo.planner.RulePlan;
 import obligo.protocol.Peers;
 import obligo.verdicts.pending.PendingInstances;
 
@@ -32,6 +36,11 @@ import obligo.verdicts.pending.PendingInstances;
 final class Paths {
   /** Turns grow to so many times their first length, in case answers take longer than one. */
   private static final int LONGEST_TURN = 16;
+
+  /** The part of the room for open instances that parked ones may take besides. */
+  private static final double MOST_PARKED = 0.125;
+
+  private static final int PARKED_FOR_A_LASTING_ONE = 4;
 
   final Jobs jobs;
   final ParkedInstances parked;
@@ -55,6 +64,8 @@ final class Paths {
   private long declaredAtMs;
   private long nowMs;
   private boolean isUnhurried;
+  private boolean isShort;
+  private boolean keepsParked;
   private long endlessCountedMs = Long.MIN_VALUE;
   private long endless;
 
@@ -114,7 +125,8 @@ final class Paths {
       jobs.review(absentBefore, parked);
       parkedAtMs = parked.firstEpoch() < Epochs.FOREVER ? nowMs : parkedAtMs;
       parked.handOver(durable, plans);
-      durable.noteParked(parked.firstEpoch());
+      keepsParked = shouldKeepParked(nextEpoch);
+      durable.noteParked(parked.firstEpoch(), keepsParked);
       endTurns();
     }
     if (versionSeen < plans.rulebook().version()) {
@@ -129,6 +141,52 @@ final class Paths {
       live.handOver(durable);
       held.handOver(durable, plans);
     }
+  }
+
+  /**
+   * An instance costs far more to store and to bring back than to keep parked, but it holds the
+   * journals meanwhile. So parked ones go to the store only if they have waited long, if room is
+   * short, or if they are few for another reason than that they are returning.
+   */
+  private boolean shouldKeepParked(long nextEpoch) {
+    return parked.firstEpoch() < Epochs.FOREVER
+        && parked.firstEpoch() >= nextEpoch - limits.longestParkedEpochs()
+        && !isShort
+        && held.isEmpty()
+        && !room.isHalfFull()
+        && room.partTakenBy(parked.bytes()) <= MOST_PARKED
+        && ((keepsParked && jobs.hasSeenAReturn()) || !areFew(parked.size()));
+  }
+
+  /**
+   * The store takes epochs in order, so lasting instances wait behind parked ones, and stay in the
+   * heaps of their settlers.
+   */
+  private boolean areFew(long parkedOnes) {
+    return parkedOnes <= limits.fewParked()
+        || parkedOnes <= PARKED_FOR_A_LASTING_ONE * sumOf(openByRule(), durable::takesSoon);
+  }
+
+  private Object2LongMap<SlowLanes.Rule> openByRule() {
+    var counts = new Object2LongOpenHashMap<SlowLanes.Rule>();
+    for (InstanceHolder each : holders()) {
+      each.forEachOpen((rule, _) -> counts.addTo(new SlowLanes.Rule(each.version(), rule), 1));
+    }
+    held.forEach(counts::addTo);
+    return counts;
+  }
+
+  private long sumOf(Object2LongMap<SlowLanes.Rule> counts, Predicate<RulePlan> rules) {
+    return counts.keySet().stream()
+        .filter(rule -> rules.test(planOf(rule)))
+        .mapToLong(counts::getLong)
+        .sum();
+  }
+
+  /** See {@link Handover#noteShortage}. */
+  void noteShortage(boolean lacksRoom) {
+    isShort = lacksRoom;
+    durable.noteShortage(lacksRoom);
   }
 
   /** Whether instances have lately been parked. The store may have taken them since. */
@@ -168,7 +226,7 @@ final class Paths {
             dense.set(rule, matches >= AskedBatch.MOST_COUNTED && Horizon.suits(plan.rule(rule))));
     if (!dense.isEmpty()) {
       List<OpenInstance> all = new ArrayList<>();
-      oversized.evict(all::add);
+      oversized.evict(InstanceState.IN_A_JOB, all::add);
       all.stream().filter(each -> dense.get(each.rule())).forEach(jobs::addOversized);
       all.stream().filter(each -> !dense.get(each.rule())).forEach(jobs::add);
     }
@@ -212,7 +270,7 @@ final class Paths {
                       || !durable.takesSoon(plans.version(holder.version()).rule(rule)))
           .anyMatch(
               rule -> held.isStuckSince(new SlowLanes.Rule(holder.version(), rule), sinceMs))) {
-        holder.evict(this::hold);
+        holder.evict(InstanceState.HELD, this::hold);
         anyEnded = true;
       }
     }
@@ -287,20 +345,10 @@ final class Paths {
   boolean areMostlyEndless() {
     if (nowMs >= endlessCountedMs + limits.graceMs()) {
       endlessCountedMs = nowMs;
-      var counts = new Object2LongOpenHashMap<SlowLanes.Rule>();
-      holders()
-          .forEach(
-              each ->
-                  each.forEachOpen(
-                      (rule, _) -> counts.addTo(new SlowLanes.Rule(each.version(), rule), 1)));
-      held.forEach(counts::addTo);
-      counts
-          .keySet()
-          .removeIf(
-              rule ->
-                  Plans.allLookups(plans.version(rule.version()).rule(rule.number()))
-                      .allMatch(lookup -> lookup.last() < Epochs.FOREVER));
-      endless = counts.values().longStream().sum();
+      endless =
+          sumOf(
+              openByRule(),
+              rule -> Plans.allLookups(rule).anyMatch(lookup -> lookup.last() >= Epochs.FOREVER));
     }
     return 2 * endless > pending.openInstances();
   }
@@ -328,7 +376,21 @@ final class Paths {
   }
 
   private String nameOf(SlowLanes.Rule rule) {
-    return plans.version(rule.version()).rule(rule.number()).source().name();
+    return planOf(rule).source().name();
+  }
+
+  private RulePlan planOf(SlowLanes.Rule rule) {
+    return plans.version(rule.version()).rule(rule.number());
+  }
+
+  /** Has taken all the instances that are here. */
+  StateAudit beginAudit() {
+    var audit = new StateAudit();
+    live.holders().forEach(slab -> slab.visit(audit.takerOf(InstanceState.LIVE)));
+    jobs.all().forEach(job -> job.visit(audit.takerOf(InstanceState.IN_A_JOB)));
+    parked.visit(audit.takerOf(InstanceState.PARKED));
+    held.visit(audit.takerOf(InstanceState.HELD));
+    return audit;
   }
 
   List<String> auditSleepers() {

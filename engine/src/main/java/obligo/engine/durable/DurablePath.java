@@ -171,8 +171,8 @@ public final class DurablePath implements Handover {
   }
 
   @Override
-  public void noteParked(long firstEpoch) {
-    intake.noteParked(firstEpoch);
+  public void noteParked(long firstEpoch, boolean areKept) {
+    intake.noteParked(firstEpoch, areKept);
   }
 
   @Override

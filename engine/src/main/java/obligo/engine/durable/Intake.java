@@ -39,6 +39,7 @@ final class Intake {
   private long declaredLongAgo;
 
   private long firstParked = Epochs.FOREVER;
+  private boolean areParkedKept;
 
   Intake(DurableContext context, int epochMs) {
     this.context = context;
@@ -96,8 +97,9 @@ final class Intake {
     }
   }
 
-  void noteParked(long firstEpoch) {
+  void noteParked(long firstEpoch, boolean areKept) {
     firstParked = firstEpoch;
+    areParkedKept = areKept;
   }
 
   /**
@@ -112,7 +114,7 @@ final class Intake {
       return true;
     }
     boolean isOverdue = firstParked <= epoch;
-    if (firstParked < Epochs.FOREVER && epoch >= declaredLongAgo) {
+    if (areParkedKept || (firstParked < Epochs.FOREVER && epoch >= declaredLongAgo)) {
       return false;
     }
     Breadth breadth = isOverdue ? Breadth.ALL : Breadth.LASTING;

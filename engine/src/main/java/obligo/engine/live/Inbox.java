@@ -140,7 +140,7 @@ final class Inbox {
     Slab slab = batch.slab;
     for (int link = batch.newestReader(row); link != Slab.NONE; link = slab.earlierReader(link)) {
       if (slab.isOpen(slab.instanceOf(link))) {
-        slab.handOn(slab.instanceOf(link), InstanceState.CATCH_UP, catchUp::takeDeclined);
+        slab.handOn(slab.instanceOf(link), InstanceState.IN_A_JOB, catchUp::takeDeclined);
       }
     }
   }

@@ -188,7 +188,7 @@ public final class LivePath {
           catchUp.take(slab.instance(twin));
         }
       }
-      slab.leave(instance, InstanceState.CATCH_UP);
+      slab.leave(instance, InstanceState.PARKED);
     } else {
       slab.firstWindowEnd = Math.min(slab.firstWindowEnd, end);
     }
@@ -219,7 +219,7 @@ public final class LivePath {
         slab.isOffered = slab.epochOf(slab.size() - 1) < durable.before();
         openIn(slab)
             .filter(each -> durable.has(slab.epochOf(each), slab.shapes.plan.rule(slab.rule(each))))
-            .forEach(each -> slab.leave(each, InstanceState.DURABLE));
+            .forEach(each -> slab.leave(each, InstanceState.STORED));
       }
     }
   }
@@ -227,7 +227,7 @@ public final class LivePath {
   private void handToCatchUp(Slab slab, IntPredicate instances) {
     openIn(slab)
         .filter(instances)
-        .forEach(each -> slab.handOn(each, InstanceState.CATCH_UP, catchUp::take));
+        .forEach(each -> slab.handOn(each, InstanceState.IN_A_JOB, catchUp::take));
   }
 
   public long firstOpenEpoch() {

@@ -10,6 +10,7 @@ import obligo.engine.owner.Awaited;
 import obligo.engine.owner.InstanceHolder;
 import obligo.engine.owner.InstanceRoom;
 import obligo.engine.owner.InstanceState;
+import obligo.engine.owner.InstanceVisitor;
 import obligo.engine.owner.KeptMatches;
 import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.Waits;
@@ -190,10 +191,19 @@ final class Slab implements InstanceHolder {
   }
 
   @Override
-  public void evict(Consumer<OpenInstance> taker) {
+  public void visit(InstanceVisitor visitor) {
+    for (int instance = 0; instance < size; instance++) {
+      for (int each = instance; isOpen(instance) && each != NONE; each = nextTwin(each)) {
+        visitor.visit(epochOf(each), entry(each), rule(each));
+      }
+    }
+  }
+
+  @Override
+  public void evict(InstanceState next, Consumer<OpenInstance> taker) {
     for (int instance = 0; instance < size; instance++) {
       if (isOpen(instance)) {
-        handOn(instance, InstanceState.CATCH_UP, taker);
+        handOn(instance, next, taker);
       }
     }
   }

@@ -125,7 +125,7 @@ final class SlabJudge {
       slab.handOn(instance, InstanceState.DECIDED, each -> decide(each, verdict, reason));
     } else if (slab.countEvaluation(instance) >= mostEvaluations) {
       // Only catch-up folds, and without that each evaluation would cost more than the last.
-      slab.handOn(instance, InstanceState.CATCH_UP, catchUp::take);
+      slab.handOn(instance, InstanceState.IN_A_JOB, catchUp::take);
     } else {
       Glance.awaitAnySlot(slab, instance, forecast.due());
     }

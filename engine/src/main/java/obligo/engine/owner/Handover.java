@@ -9,8 +9,11 @@ public interface Handover {
 
   /**
    * Notes the first epoch that has parked instances, which it will then take too, or else FOREVER.
+   *
+   * @param areKept whether the heap keeps them for now. It must then not pass their epochs, since
+   *     it could never come back for them
    */
-  void noteParked(long firstEpoch);
+  void noteParked(long firstEpoch, boolean areKept);
 
   /** Adds some of its instances that wait for a node to answer through this epoch. */
   void countWaits(long epoch, Waits waits);

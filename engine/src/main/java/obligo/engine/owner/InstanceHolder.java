@@ -20,6 +20,9 @@ public interface InstanceHolder {
 
   void forEachOpen(Visitor visitor);
 
-  /** Gives up all its open instances, and forgets their answers. */
-  void evict(Consumer<OpenInstance> taker);
+  /** For an audit. */
+  void visit(InstanceVisitor visitor);
+
+  /** Gives up all its open instances for this state, and forgets their answers. */
+  void evict(InstanceState next, Consumer<OpenInstance> taker);
 }

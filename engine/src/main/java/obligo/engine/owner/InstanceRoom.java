@@ -110,6 +110,11 @@ public final class InstanceRoom {
         && bytes - countedBytes < free / 2;
   }
 
+  /** By the last count. */
+  public boolean isHalfFull() {
+    return countedBytes > limit / 2;
+  }
+
   /** Whether some rule may have to wait. */
   private boolean isShort() {
     return bytes > limit / 3 || !uses.isEmpty();
@@ -222,7 +227,7 @@ public final class InstanceRoom {
             .toList()) {
       if (excess > 0) {
         excess -= bytesOf(largest);
-        largest.evict(evicted);
+        largest.evict(InstanceState.HELD, evicted);
       }
     }
   }

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -102,10 +103,10 @@ final class Filer {
     return askedNumbers[id];
   }
 
-  /** Adds the next epochs to an index, and returns the segment that has them. */
-  Segment file(Batch epochs, KeyIndex index) {
+  /** Adds the next epochs to the segment that is given for so many rows, and returns that. */
+  Segment file(Batch epochs, IntFunction<Segment> withRoomFor) {
     List<Event> events = epochs.events();
-    Segment segment = index.makeRoom(count(events));
+    Segment segment = withRoomFor.apply(count(events));
     long eventBytes = 0;
     for (int position = 0; position < events.size(); position++) {
       if (position % Prefetch.BUNCH == 0) {
@@ -116,7 +117,6 @@ final class Filer {
     Gap gap =
         epochs.end() == Batch.End.SEAL ? null : new Gap(node, epochs.epoch(), epochs.through());
     segment.end(epochs.epoch(), epochs.through(), gap, eventBytes);
-    index.trim();
     return segment;
   }
 

@@ -2,6 +2,7 @@ package obligo.engine.settler;
 
 import java.util.ArrayList;
 import java.util.List;
+import obligo.model.Batch;
 
 /**
  * The newest epochs of a journal, as consecutive {@link Segment}s. Only the last grows. The oldest
@@ -9,7 +10,7 @@ import java.util.List;
  */
 final class KeyIndex {
   /** A segment has room for no more rows, unless one epoch needs it. */
-  private static final int MOST_ROWS = 1 << 18;
+  static final int MOST_ROWS = 1 << 18;
 
   /** A segment is at most this part of the index, so that little goes at a time. */
   private static final int PARTS = 8;
@@ -58,8 +59,15 @@ final class KeyIndex {
     return reads + (segments.isEmpty() ? 0 : segments.getLast().reads());
   }
 
-  /** The segment for the next epoch, which has up to so many rows. Call {@link #trim} after. */
-  Segment makeRoom(int rows) {
+  /** Files the next epochs, and returns their segment. It may have been dropped already. */
+  Segment add(Batch epochs, Filer filer) {
+    Segment segment = filer.file(epochs, this::makeRoom);
+    trim();
+    return segment;
+  }
+
+  /** The segment for the next epoch, which has up to so many rows. */
+  private Segment makeRoom(int rows) {
     Segment last = segments.isEmpty() ? null : segments.getLast();
     boolean hasRoom = last != null && last.hasRoomFor(rows);
     if (last != null
@@ -78,7 +86,7 @@ final class KeyIndex {
   }
 
   /** Notes what the last segment has been given, and drops old ones to make up for it. */
-  void trim() {
+  private void trim() {
     next = segments.isEmpty() ? next : segments.getLast().to() + 1;
     while (!segments.isEmpty()
         && (bytes() > mostBytes || reads() - segments.getFirst().reads() >= mostReads)) {

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over the journal, for all the batches that need epochs from before the {@link KeyIndex}.
- * If the index has room, as after a restart, what is read is added to it, and so is read only once.
+ * What is read goes to the front of the index if that has room, as after a restart, and otherwise
+ * to the {@link PastPages}. A pass that replays states keeps nothing.
  */
 final class Scan {
   private final JournalReader journal;
@@ -21,11 +22,13 @@ final class Scan {
 
   private final long stateBytes;
   private final @Nullable KeyIndex filed;
+  private final @Nullable PastPages pages;
 
   Scan(
       JournalReader journal,
       Filer filer,
       KeyIndex index,
+      PastPages past,
       List<OpenBatch> batches,
       @Nullable NodeStates states,
       SettlerLimits limits) {
@@ -38,6 +41,12 @@ final class Scan {
     join = new Join(through, limits.matches(), null);
     batches.forEach(join::add);
     filed = states == null && index.hasRoomFrom(through + 1) ? index.emptyFrom(through + 1) : null;
+    pages = states == null && filed == null ? past : null;
+  }
+
+  /** The heap that it takes with what is to join the index, by estimate. */
+  long filedBytes() {
+    return filed == null ? 0 : filed.bytes();
   }
 
   /** Takes one more batch, unless it has passed an epoch that the batch needs. */
@@ -50,7 +59,9 @@ final class Scan {
   }
 
   boolean isOver() {
-    return hasReachedIndex() || (filed == null && join.isEmpty());
+    return hasReachedIndex()
+        || (filed == null && join.isEmpty())
+        || (pages != null && pages.segmentOf(join.through() + 1) != null);
   }
 
   /** Reads on, and returns the work done. */
@@ -61,12 +72,13 @@ final class Scan {
     long work = states == null ? 0 : states.catchUp(journal, join.through() + 1, budget);
     long last = filed == null ? join.lastWanted() : Epochs.FOREVER;
     while (work < budget && !join.isFull() && !isOver() && join.through() < last) {
-      Batch epochs = journal.read(join.through() + 1, index.first() - 1);
+      long next = join.through() + 1;
+      long end = pages == null ? index.first() : pages.nextAfter(next, index.first());
+      Batch epochs = journal.read(next, end - 1);
       if (states != null) {
         states.follow(epochs);
       }
-      KeyIndex target = filed != null ? filed : new KeyIndex(epochs.epoch(), 0, 0);
-      work += 1L + epochs.events().size() + join.take(epochs, filer.file(epochs, target));
+      work += 1L + epochs.events().size() + join.take(epochs, file(epochs));
     }
     if (states != null) {
       join.wakeAll();
@@ -76,6 +88,15 @@ final class Scan {
       var _ = states.shed(stateBytes, join.through());
     }
     return work;
+  }
+
+  private Segment file(Batch epochs) {
+    if (filed != null) {
+      return filed.add(epochs, filer);
+    } else if (pages != null) {
+      return pages.add(epochs, filer);
+    }
+    return filer.file(epochs, rows -> new Segment(epochs.epoch(), rows));
   }
 
   /** Ends the pass where it stands, and gives up the batches that need more. */

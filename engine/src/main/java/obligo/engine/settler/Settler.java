@@ -39,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>So a late batch costs a lookup for each bundle and segment, and reads no journal unless it is
- * older than the index. It leaves from any place with its last answer, or when it is cancelled.
+ * older than the index and no scan has lately read its epochs. It leaves from any place with its
+ * last answer, or when it is cancelled.
  *
  * <p>One that finds its {@link Room} full is answered as far as it has come, and handed back. So
  * its asker polls while there is a shortage. Before that, one that is mostly over is cut down to
@@ -52,6 +53,9 @@ public final class Settler implements Answerer {
 
   /** A batch is far behind if it has so many epochs to look up. */
   private static final int FAR_EPOCHS = 64;
+
+  /** The index leaves this part of its bytes to the pages of the past, while they need it. */
+  private static final int PAGES_PART = 5;
 
   /** A burst of events is remembered for about so many epochs. */
   private static final int CROWD_EPOCHS = 16;
@@ -81,6 +85,7 @@ public final class Settler implements Answerer {
   private final Deque<OpenBatch> cancelled = new ArrayDeque<>();
   private final Join live;
   private final Allowances allowances;
+  private final PastPages pages;
   private KeyIndex index;
   private @Nullable Scan scan;
   private byte @Nullable [] lastCheckpoint;
@@ -135,6 +140,7 @@ public final class Settler implements Answerer {
     searcher = new Searcher(node, filer, states, allowances);
     live = new Join(journal.next() - 1, limits.matches(), states);
     index = new KeyIndex(live.through() + 1, limits.indexBytes(), keptEpochs);
+    pages = new PastPages(this::bytesForPages);
     followLimits();
   }
 
@@ -144,7 +150,16 @@ public final class Settler implements Answerer {
     brief.resize(3 * limits.roomBytes());
     past.resize(limits.roomBytes());
     others.resize(limits.roomBytes());
-    index.resize(limits.indexBytes(), keptEpochs);
+    resizeTheIndex();
+  }
+
+  private void resizeTheIndex() {
+    long share = limits.indexBytes();
+    index.resize(share - Math.min(pages.bytes(), share / PAGES_PART), keptEpochs);
+  }
+
+  private long bytesForPages() {
+    return limits.indexBytes() - index.bytes() - (scan == null ? 0 : scan.filedBytes());
   }
 
   /** Learns a version of the rules. The queries of earlier ones can still be asked. */
@@ -169,8 +184,9 @@ public final class Settler implements Answerer {
     }
     keptEpochs =
         plan.rules().stream().mapToLong(RecentPast::epochsFor).reduce(keptEpochs, Math::max);
-    index.resize(limits.indexBytes(), keptEpochs);
+    resizeTheIndex();
     if (outdatesIndex) {
+      pages.clear();
       index = new KeyIndex(live.through() + 1, limits.indexBytes(), keptEpochs);
       index.hideBefore(states.shedUntil());
     }
@@ -272,14 +288,14 @@ public final class Settler implements Answerer {
     return journal.eventsRead();
   }
 
-  /** A batch that asks about an earlier epoch waits for a scan of the journal. */
+  /** A batch that asks about an earlier epoch may wait for a scan of the journal. */
   public long firstIndexed() {
     return index.first();
   }
 
-  /** The heap that the index of recent epochs takes, by estimate. */
+  /** The heap that the index of recent epochs and the pages of the past take, by estimate. */
   public long indexBytes() {
-    return index.bytes();
+    return index.bytes() + pages.bytes();
   }
 
   /** The event types that could set further keys, if more than so many are set. Otherwise none. */
@@ -403,6 +419,7 @@ public final class Settler implements Answerer {
       if (scan != null && scan.states == null) {
         endScan();
       }
+      pages.clear();
       index.hideBefore(states.shedUntil());
     }
   }
@@ -447,8 +464,10 @@ public final class Settler implements Answerer {
       return null;
     } else if (batch.unfinished() != null) {
       return batch.unfinished();
+    } else if (epoch < index.first()) {
+      return pages.segmentOf(epoch);
     }
-    return epoch >= index.first() && epoch <= live.through() ? index.segmentOf(epoch) : null;
+    return epoch <= live.through() ? index.segmentOf(epoch) : null;
   }
 
   private void place(OpenBatch batch) {
@@ -480,7 +499,8 @@ public final class Settler implements Answerer {
     while (workDone < limit && !live.isFull() && journal.has(live.through() + 1)) {
       Batch epochs = journal.read(live.through() + 1, Epochs.FOREVER);
       followLimits();
-      Segment segment = filer.file(epochs, index);
+      Segment segment = index.add(epochs, filer);
+      pages.trim(epochs.through());
       states.follow(epochs);
       allowances.renew(epochs.events().size(), budget);
       busiest = Math.max(filer.busiest(), busiest - busiest / CROWD_EPOCHS);
@@ -498,11 +518,12 @@ public final class Settler implements Answerer {
       }
       NodeStates replay = states.shedUntil() == 0 ? null : states.asOf(lastCheckpoint);
       states.setReplay(replay);
-      scan = new Scan(journal, filer, index, unscanned, replay, limits);
+      scan = new Scan(journal, filer, index, pages, unscanned, replay, limits);
       unscanned.clear();
     }
     // It has twice the present's share, or it might never reach an index that moves on.
     workDone += scan.advance(2L * budget, stalled::add);
+    pages.trim(live.through());
     if (scan.isOver()) {
       endScan();
     }

@@ -6,7 +6,7 @@ import obligo.engine.heap.ProcessHeap;
 /**
  * The bounds on a settler's heap and work. Reaching one costs time, and never an answer.
  *
- * @param indexBytes for the index of recent epochs
+ * @param indexBytes for the index of recent epochs and the pages of the past together
  * @param roomBytes for each {@link Room} of batches, but that of brief ones has three times this
  * @param stateBytes for its states, and half as much for each replay of them. Only their past gives
  *     way

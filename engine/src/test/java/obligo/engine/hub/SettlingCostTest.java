@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import obligo.golden.KnownBug;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -64,7 +63,6 @@ class SettlingCostTest {
   }
 
   @Test
-  @KnownBug(value = "H1", fails = "to be less than or equal to: 2000L")
   void aLongBacklogIsReadTwiceAtMostHoweverManyBatchesAskAboutIt() {
     var world = new World(node -> distinctKeys(node, 1000), ROOMY);
     world.run(1000);

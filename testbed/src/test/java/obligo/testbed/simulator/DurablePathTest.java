@@ -486,7 +486,6 @@ class DurablePathTest {
   }
 
   @Test
-  @KnownBug(value = "backlog of states", fails = "checkABacklog:.*to be less than: 4000000L")
   void norDoesOneThatAsksAboutAState() {
     checkABacklog(
         """
