@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.nio.file.Path;
-import obligo.golden.KnownBug;
+import obligo.node.report.ClusterStatus.Member;
 import obligo.node.security.Grant;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -49,20 +49,37 @@ class ArrivalPathsTest {
     for (int round = 0; round < 10; round++) {
       assertThat(post("b", "b", token)).isEqualTo(401);
       Await.until("it serves", () -> post("b", "b", cluster.token) == 200);
-      assertThat(status()).doesNotContain("revoked");
+      assertThat(statusOf("b")).doesNotContain("revoked");
     }
   }
 
   @Test
-  @KnownBug(value = "arrival-paused-relay", fails = "the source knows")
   void aSourceKnowsThatItsWriterHasLostItsToken() throws IOException {
     Grant role = Grant.parse("ledger:c");
     String token = cluster.secrets.tokens().issue(role);
     Await.until("it serves", () -> post("c", "c", token) == 200);
     assertThat(cluster.secrets.tokens().revoke(role)).isOne();
     Await.until("it refuses", () -> post("c", "c", token) == 401);
+    Await.until("the source knows", () -> statusOf("c").contains("were revoked: 127.0.0.1"));
     Await.until("it serves others", () -> post("c", "c", cluster.token) == 200);
-    assertThat(status()).as("the source knows").contains("revoked");
+    Await.until("the writer is back", () -> !statusOf("c").contains("were revoked"));
+  }
+
+  @Test
+  void aSourceMissesAProcessThatHasPassedNothingOn() {
+    Await.until("all are up", () -> cluster.status("a").processes().stream().allMatch(Member::up));
+    Await.until("it serves", () -> post("a", "a", cluster.token) == 200);
+    cluster.stop("log-2");
+    Await.until("the source knows", () -> statusOf("a").contains("hangs at log-2"));
+    cluster.start("log-2");
+  }
+
+  private String statusOf(String node) {
+    return cluster.status("a").nodes().stream()
+        .filter(it -> it.name().equals(node))
+        .map(it -> String.valueOf(it.source()))
+        .findAny()
+        .orElseThrow();
   }
 
   private String status() {

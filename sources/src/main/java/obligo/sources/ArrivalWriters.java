@@ -2,6 +2,8 @@ package obligo.sources;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import obligo.model.EpochTimes;
 import obligo.sources.LiveSource.Post;
@@ -11,6 +13,8 @@ import obligo.sources.LiveSource.Post;
  * again happens when it arrives again, so nothing is waited for, and all {@link Outages} are gaps.
  */
 final class ArrivalWriters implements WriterPolicy {
+  static final int TAG = 5;
+
   /** The posts of one restatement follow each other within this time. */
   private static final long LONGEST_PAUSE_OF_A_RESTATEMENT_MS = 1000;
 
@@ -67,7 +71,16 @@ final class ArrivalWriters implements WriterPolicy {
 
   @Override
   public Waiting waiting(long nowMs) {
-    return state.frontiers.waiting(nowMs);
+    Set<String> lockedOut = state.lockedOut.view().keySet();
+    return lockedOut.isEmpty()
+        ? state.frontiers.waiting(nowMs)
+        : new Waiting(
+            Optional.of(
+                "the tokens of these writers were revoked: %s. Its epochs end as gaps until each posts with a new one, or is given up with ./obligo skip and --as gap"
+                    .formatted(String.join(", ", lockedOut))),
+            lockedOut.size(),
+            0,
+            true);
   }
 
   @Override
@@ -102,6 +115,9 @@ final class ArrivalWriters implements WriterPolicy {
   @Override
   public void advanceTo(long nowMs) {
     outages.advanceTo(nowMs);
+    if (!state.lockedOut.view().isEmpty()) {
+      outages.refused(nowMs + retryMs);
+    }
     state.noteLoss(outages.untilMs());
     if (restatement.isOpen
         && (Math.abs(nowMs - restatement.lastMs) > LONGEST_PAUSE_OF_A_RESTATEMENT_MS
@@ -140,6 +156,7 @@ final class ArrivalWriters implements WriterPolicy {
   @Override
   public void took(Post post, Batcher.Placed placed, long nowMs) {
     state.firstWatch.saw(post.records(), 0, state.batcher.nextEpoch());
+    state.lockedOut.remove(post.writer());
     state.frontiers.wrote(post.writer(), post.newestMs());
     state.frontiers.isAlive(post.writer(), post.untilMs());
     if (placed.counts().saved() > 0 && state.sealedUntilMs() - nowMs > SourceState.SLIGHT_LEAP_MS) {
@@ -167,6 +184,7 @@ final class ArrivalWriters implements WriterPolicy {
 
   @Override
   public void skipTo(long timeMs) {
+    state.lockedOut.removeIf(_ -> true);
     state.source.timing().writers().forEach(name -> state.frontiers.isAlive(name, timeMs));
   }
 
@@ -186,12 +204,25 @@ final class ArrivalWriters implements WriterPolicy {
   }
 
   @Override
-  public void noteSilentProcess(long nowMs) {
+  public void noteSilentProcess(String process, long nowMs) {
+    state.hold.refused("or perhaps hangs at %s, which does not answer".formatted(process));
+    outages.refused(nowMs + retryMs);
+  }
+
+  @Override
+  public void noteLockedOut(String writer, long nowMs) {
+    state.hold.refused("the token of %s was revoked".formatted(writer));
+    state.lockedOut.put(writer, nowMs);
+    outages.refused(nowMs + retryMs);
+  }
+
+  @Override
+  public void noteSilentReplica(long nowMs) {
     outages.missedAReplica(retryMs, nowMs);
   }
 
   @Override
-  public void noteThatAllProcessesAnswer(long nowMs) {
+  public void noteThatAllReplicasAnswer(long nowMs) {
     outages.heardAllReplicas(nowMs);
   }
 

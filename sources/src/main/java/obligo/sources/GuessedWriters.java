@@ -104,7 +104,7 @@ abstract sealed class GuessedWriters implements WriterPolicy permits NamedWriter
   }
 
   @Override
-  public void noteSilentProcess(long nowMs) {
+  public void noteSilentReplica(long nowMs) {
     state.doubts.awaited.add(
         state.writersTimeMs(nowMs) - SILENCE_IS_NOTICED_WITHIN_MS - latenessMs(), nowMs);
   }

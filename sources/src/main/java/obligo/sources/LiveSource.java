@@ -267,7 +267,7 @@ public final class LiveSource {
 
   /** Whether a refusal has left a doubt that only {@link #notePosition} would tell a successor. */
   public boolean hasUnsavedDoubts() {
-    return state.doubts.open.hasChanges();
+    return state.doubts.open.hasChanges() || state.lockedOut.hasChanges();
   }
 
   /** Events up to now may be lost, so their epochs end as gaps. Writers do not send them again. */
@@ -306,12 +306,24 @@ public final class LiveSource {
   }
 
   public void noteThatAllReplicasAnswer(long nowMs) {
-    writers.noteThatAllProcessesAnswer(nowMs);
+    writers.noteThatAllReplicasAnswer(nowMs);
   }
 
   /** Posts may hang at that replica, so writers get their time to send them again elsewhere. */
   public void noteSilentReplica(long nowMs) {
-    writers.noteSilentProcess(nowMs);
+    writers.noteSilentReplica(nowMs);
+  }
+
+  /** The same for any process, while its silence is new. */
+  public void noteSilentProcess(String process, long nowMs) {
+    advanceTo(nowMs);
+    writers.noteSilentProcess(process, nowMs);
+  }
+
+  /** The token of a writer that has lately posted is revoked. */
+  public void noteLockedOut(String writer, long nowMs) {
+    advanceTo(nowMs);
+    writers.noteLockedOut(writer, nowMs);
   }
 
   /** A post has been answered, or a seal saved. Writers that waited long for that were not idle. */

@@ -61,6 +61,10 @@ final class SavedMap<V> {
         .forEach(this::remove);
   }
 
+  boolean hasTag(long found) {
+    return found == tag;
+  }
+
   boolean hasChanges() {
     return !changed.isEmpty();
   }

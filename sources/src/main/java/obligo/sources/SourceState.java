@@ -20,7 +20,7 @@ import obligo.formats.ByteWriter;
  * position = count (writer greatest alive)* number clock stamp lateness counts lastLate lostUntil offsets?
  * more     = count (writer first last)* count (types epoch)*
  * unwatched = 0 until (0 0 statesFrom)?      see {@link FirstWatch}
- * item     = see {@link SavedMap}, of {@link ExactWriters} or of {@link Doubts}
+ * item     = see {@link SavedMap}, of {@link ExactWriters}, {@link Doubts} or locked-out writers
  * lost     = from until                      no such time is as small as a tag
  * </pre>
  */
@@ -48,6 +48,12 @@ final class SourceState {
   final SavedMap<ExactWriters.Writer> exactWriters =
       new SavedMap<>(ExactWriters.TAG, ExactWriters.Writer::write, ExactWriters.Writer::read);
 
+  /** By arrival, the writers whose tokens were revoked, and when. */
+  final SavedMap<Long> lockedOut =
+      new SavedMap<>(ArrivalWriters.TAG, (timeMs, out) -> out.writeVarint(timeMs), ByteReader::readVarint);
+
+  private final List<SavedMap<?>> maps;
+
   RecordCounts counts = RecordCounts.NONE;
   long lastLateMs;
 
@@ -73,6 +79,7 @@ final class SourceState {
     writersClock = new WritersClock(source);
     firstWatch = new FirstWatch(context);
     doubts = new Doubts(source);
+    maps = List.of(exactWriters, doubts.open, lockedOut);
   }
 
   long sealedUntilMs() {
@@ -117,8 +124,7 @@ final class SourceState {
     writePosition(moved, out);
     writersClock.write(out);
     firstWatch.write(out);
-    exactWriters.writeChanges(out);
-    doubts.open.writeChanges(out);
+    maps.forEach(map -> map.writeChanges(out));
     steady.writeChanges(out);
     return new Batcher.Placed(
         out.toByteArray(), placed.fromEpoch(), placed.throughEpoch(), placed.counts());
@@ -132,8 +138,7 @@ final class SourceState {
     batcher.knownTypes().write(out);
     writersClock.write(out);
     firstWatch.write(out);
-    exactWriters.writeAll(out);
-    doubts.open.writeAll(out);
+    maps.forEach(map -> map.writeAll(out));
     lost.write(out);
     return out.toByteArray();
   }
@@ -156,8 +161,7 @@ final class SourceState {
   /** Reads the position of the last seal, after all entries. */
   void readSeal(Optional<byte[]> position, long nowMs) {
     long number = position.map(ByteReader::new).map(this::readSeal).orElse(0L);
-    exactWriters.endReading(number);
-    doubts.open.endReading(number);
+    maps.forEach(map -> map.endReading(number));
     lostUntilMs = Math.max(lostUntilMs, source.timing().lostUntilMs());
     delayedUntilMs = lostUntilMs;
     // sources.json may have changed, and nothing would bring these up to date.
@@ -195,14 +199,11 @@ final class SourceState {
   private boolean readTagged(long tag, ByteReader in, long number) {
     if (tag == FirstWatch.TAG) {
       firstWatch.readAfterTag(in);
-    } else if (tag == ExactWriters.TAG) {
-      exactWriters.readAfterTag(in, number);
-    } else if (tag == Doubts.TAG) {
-      doubts.open.readAfterTag(in, number);
-    } else {
-      return false;
+      return true;
     }
-    return true;
+    Optional<SavedMap<?>> map = maps.stream().filter(it -> it.hasTag(tag)).findAny();
+    map.ifPresent(it -> it.readAfterTag(in, number));
+    return map.isPresent();
   }
 
   private void writePosition(List<String> writers, ByteWriter out) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param knownTypes in ascending order
  * @param lost see {@link LostTimes}
  * @param lastPassedOver see {@link PassedOverTypes}
+ * @param assumes what its seals rest on
  */
 public record SourceStatus(
     String sealedUntil,
@@ -37,7 +38,8 @@ public record SourceStatus(
     @Nullable String fastClock,
     List<KnownTypes.Step> knownTypes,
     List<LostTimes.Span> lost,
-    Map<Integer, Long> lastPassedOver) {
+    Map<Integer, Long> lastPassedOver,
+    List<Assumption> assumes) {
   /** The last epoch that lacks an event of this type because that was not declared, or -1. */
   public long lastEpochWithout(String type) {
     return PassedOverTypes.lastEpochOf(type, lastPassedOver);
@@ -59,6 +61,6 @@ public record SourceStatus(
         fastClock,
         knownTypes,
         lost,
-        lastPassedOver);
+        lastPassedOver, assumes);
   }
 }

@@ -103,9 +103,17 @@ interface WriterPolicy {
   default void refusedUntilASeal(String writer, List<SourceRecord> records, long nowMs) {}
 
   /** See {@link LiveSource#noteSilentReplica}. */
-  default void noteSilentProcess(long nowMs) {}
+  default void noteSilentReplica(long nowMs) {}
 
-  default void noteThatAllProcessesAnswer(long nowMs) {}
+  /** See {@link LiveSource#noteSilentProcess}. */
+  default void noteSilentProcess(String process, long nowMs) {
+    noteSilentReplica(nowMs);
+  }
+
+  /** See {@link LiveSource#noteLockedOut}. */
+  default void noteLockedOut(String writer, long nowMs) {}
+
+  default void noteThatAllReplicasAnswer(long nowMs) {}
 
   /** See {@link LiveSource#finishedSaving}. */
   default void finishedSaving(long beganMs, long nowMs) {}

@@ -240,6 +240,22 @@ class DoubtsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void byArrivalARevokedTokenIsAGapUntilItsWriterIsBackOrSkipped(boolean isSkipped) {
+    var node = new TestNode("'time': 'arrival'");
+    node.runUntil(20_000);
+    node.lockOut("a");
+    node.runUntil(50_000);
+    node.post("b", sale(1, 0));
+    node.failOverFor(0);
+    node.runUntil(100_000);
+    assertThat(node.status().waiting()).contains("revoked: a.");
+    var _ = node.take(isSkipped ? LiveSource.NO_WRITER : "a", "", isSkipped);
+    node.runUntil(200_000);
+    assertThat(node.gaps()).hasSize(900).startsWith(20_000L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void noIdOrKeyExpiresWhileItsEpochIsOpen(boolean hasIds) {
     var node = new TestNode(hasIds ? NAMED : "'time': '/ts', 'unit': 'ms', " + NAMED);
     String lines = sale(1, 20_000) + sale(2, 30_000);

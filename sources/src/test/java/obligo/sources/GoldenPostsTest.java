@@ -85,6 +85,13 @@ class GoldenPostsTest {
   }
 
   @Test
+  void aWriterThatIsLockedOutIsWrittenAsItWas() {
+    var node = new TestNode("'time': 'arrival'");
+    node.lockOut("a");
+    GOLDEN.pin("source-post-with-a-locked-out-writer", node.lastEntry());
+  }
+
+  @Test
   void steadyWritersAreWrittenAsTheyWere() {
     var node = new TestNode("'lateness': '2s', 'writers': 'any'");
     node.runUntil(20_000);

@@ -209,6 +209,11 @@ final class TestNode {
     live.noteThatAllReplicasAnswer(clock());
   }
 
+  void lockOut(String writer) {
+    live.noteLockedOut(writer, clock());
+    entries.add(new Entry(live.notePosition(clock()), live.stampMs()));
+  }
+
   void noteSilentReplica() {
     live.noteSilentReplica(clock());
   }

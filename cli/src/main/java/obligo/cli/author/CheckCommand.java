@@ -5,7 +5,9 @@ import static obligo.cli.Words.counted;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import obligo.cli.Subcommand;
 import obligo.cli.UsersFolder;
 import obligo.cli.plan.Outlines;
@@ -20,6 +22,7 @@ import obligo.model.Layout;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.Settings;
+import obligo.sources.Assumption;
 import obligo.sources.ClockWarnings;
 import obligo.sources.Sources;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +92,9 @@ public final class CheckCommand implements Subcommand {
         counted(rules.schema().types().size(), "event"),
         counted(rules.states().size(), "state"),
         counted(rules.topology().nodes().size(), "node"));
+    SequencedMap<String, List<Assumption>> assumptions = new LinkedHashMap<>();
+    sources.all().forEach(source -> assumptions.put(source.at(), Assumption.of(source)));
+    System.out.print(Assumption.describe(assumptions));
     return 0;
   }
 

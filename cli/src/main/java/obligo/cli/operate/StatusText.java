@@ -4,9 +4,11 @@ import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -15,6 +17,7 @@ import obligo.node.report.ClusterStatus.Member;
 import obligo.node.report.ClusterStatus.Node;
 import obligo.node.report.Trouble;
 import obligo.node.report.Trouble.Cause;
+import obligo.sources.Assumption;
 import obligo.sources.Durations;
 import obligo.sources.RecordCounts;
 import obligo.sources.SourceStatus;
@@ -118,15 +121,24 @@ record StatusText(ClusterStatus status, boolean all) {
     if (shown < lines.size()) {
       out.append("  and " + (lines.size() - shown) + " more; see --all\n");
     }
+    SequencedMap<String, List<Assumption>> assumptions = new LinkedHashMap<>();
+    for (Node node : status.nodes()) {
+      SourceStatus source = node.source();
+      assumptions.put(node.name(), source == null ? List.of() : source.assumes());
+    }
+    out.append(Assumption.describe(assumptions));
   }
 
   private static String source(String node, SourceStatus source) {
     RecordCounts records = source.records();
-    String lateness = Durations.text(source.statedLatenessMs());
+    String lateness =
+        source.assumes().isEmpty()
+            ? "exact"
+            : "lateness " + Durations.text(source.statedLatenessMs());
     if (source.latenessMs() > source.statedLatenessMs()) {
       lateness += ", widened to " + Durations.text(source.latenessMs());
     }
-    return "  %s: sealed until %s; lateness %s; %d saved, %d late, %d repeated, %d passed over%n"
+    return "  %s: sealed until %s; %s; %d saved, %d late, %d repeated, %d passed over%n"
             .formatted(
                 node,
                 source.sealedUntil(),

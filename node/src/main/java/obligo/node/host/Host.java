@@ -87,6 +87,7 @@ public final class Host implements AutoCloseable {
   private final ControlCalls control;
   private final IngestLease lease;
   private final ClockCalls clockCalls;
+  private final SilenceCalls silences;
   private final AgreedClock clock;
   private volatile Optional<ChunkDates> chunkDates = Optional.empty();
   private final SinkReports sinks;
@@ -134,6 +135,7 @@ public final class Host implements AutoCloseable {
     calls = new RpcProtocol(copy);
     monitoring.askForCallsBy(this::askForACall);
     clockCalls = new ClockCalls(calls, timeOfDayMs);
+    silences = new SilenceCalls(name, cluster, directory, lost.sparing(calls), clockCalls);
     clock =
         new AgreedClock(
             peers(), clockCalls::timeAt, () -> System.nanoTime() / 1_000_000, timeOfDayMs);
@@ -199,7 +201,7 @@ public final class Host implements AutoCloseable {
         seats.stream().anyMatch(seat -> cluster.sources().at(seat.participant()).isPresent());
     var time =
         new SourceTime(
-            clock, hasSources ? Optional.of(new FolderOrigin(folder)) : Optional.empty(), calls);
+            clock, hasSources ? Optional.of(new FolderOrigin(folder)) : Optional.empty(), calls, silences.watch);
     ProcessHeap heap =
         hasSources
             ? ProcessHeap.withSources(heapBytes, seats.size())
@@ -218,6 +220,7 @@ public final class Host implements AutoCloseable {
                 ? serve(name, request, opened, time)
                 : calls.call(process, group, request);
     calls.listen((caller, request) -> serve(caller, request, opened, time));
+    silences.start();
     control.open(opened, deployment);
     var ownWitness = new ControlWitness(folder, control, lost);
     witness = ownWitness;
@@ -310,6 +313,9 @@ public final class Host implements AutoCloseable {
     }
     if (CallBacks.takes(request)) {
       return CallBacks.serve(caller, monitoring);
+    }
+    if (SilenceCalls.takes(request)) {
+      return silences.serve(request);
     }
     if (ClockCalls.takes(request)) {
       return clockCalls.serve();
@@ -660,6 +666,7 @@ public final class Host implements AutoCloseable {
     synchronized (this) {
       opener = _ -> {};
     }
+    silences.close();
     journals().forEach(journal -> journal.source().ifPresent(NodeSource::close));
     Optional.ofNullable(standIns).ifPresent(StandIns::close);
     replicas.values().forEach(replica -> replica.monitors.close());

@@ -131,8 +131,7 @@ public final class JournalReplica extends Replica {
                     new NodeSource(
                         name(),
                         its,
-                        time.clock(),
-                        time.newRelayWatch(),
+                        time,
                         new SourceTerms(this, journal, its, settings, heap, time)));
   }
 

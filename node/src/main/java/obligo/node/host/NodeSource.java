@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
@@ -59,6 +60,8 @@ public final class NodeSource implements AutoCloseable {
   private final Source source;
   private final AgreedClock clock;
   private final RelayWatch relays;
+  private final ProcessWatch processes;
+  private final TokenWatch tokens = new TokenWatch(() -> System.nanoTime() / 1_000_000);
   private final Supplier<Optional<SourceTerm>> newTerm;
   private final ScheduledThreadPoolExecutor thread;
 
@@ -71,11 +74,11 @@ public final class NodeSource implements AutoCloseable {
   NodeSource(
       String name,
       Source source,
-      AgreedClock clock,
-      RelayWatch relays,
+      SourceTime time,
       Supplier<Optional<SourceTerm>> newTerm) {
-    this.clock = clock;
-    this.relays = relays;
+    clock = time.clock();
+    relays = time.newRelayWatch();
+    processes = time.processes();
     this.name = name;
     this.source = source;
     this.newTerm = newTerm;
@@ -121,7 +124,22 @@ public final class NodeSource implements AutoCloseable {
     return answer.completeOnTimeout(unavailable(SLOW), ANSWER_WITHIN_S, TimeUnit.SECONDS).join();
   }
 
-  /** From now on, a silence of that process counts as a refusal, for the source's retry. */
+  /**
+   * A writer's post is about to be saved. By arrival, nothing but its token could tell a writer
+   * that is locked out from one that is idle.
+   */
+  public void isGranted(String writer, boolean isLast, BooleanSupplier isRevoked) {
+    if (source.isByArrival()) {
+      if (tokens.posted(writer, isRevoked)) {
+        inTerm(leading -> leading.lockedOut(writer), () -> {});
+      }
+      if (isLast) {
+        tokens.left(writer);
+      }
+    }
+  }
+
+  /** From now on, posts may hang at that process. */
   public void passedOnBy(String process) {
     relays.passedOnBy(process);
   }
@@ -213,10 +231,15 @@ public final class NodeSource implements AutoCloseable {
   }
 
   private void lead(SourceTerm leading) {
+    long retryMs = source.timing().retryMs();
+    if (!source.isByArrival()) {
+      relays.forgetIdle(retryMs);
+    }
     relays
-        .newlySilent(source.timing().retryMs())
-        .map("or perhaps hangs at %s, which has passed posts on and does not answer"::formatted)
-        .ifPresent(why -> leading.refused(LiveSource.NO_WRITER, why, RefusedPost.unread()));
+        .newlySilent(retryMs)
+        .or(() -> processes.newlySilent(retryMs))
+        .ifPresent(leading::postsMayHangAt);
+    tokens.newlyLockedOut().forEach(leading::lockedOut);
     leading.tick(answeredUntilMs());
   }
 

@@ -4,18 +4,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /**
  * Calls the processes that have passed posts on to one source. Further posts may hang at one that
- * stops answering, and nothing else would tell the source.
+ * is cut off from this process alone, which the {@link ProcessWatch} would not notice.
  */
 final class RelayWatch {
-  private static final long CALL_EVERY_MS = 200;
-  private static final long SILENT_AFTER_MS = 1000;
-  private static final long PATIENCE_MS = 5000;
+  private record Relay(Heartbeat heartbeat, long passedOnMs) {}
 
   private final Function<String, CompletableFuture<?>> call;
   private final LongSupplier monotonicMs;
@@ -28,7 +25,19 @@ final class RelayWatch {
 
   /** Any thread may tell it. */
   void passedOnBy(String process) {
-    relays.computeIfAbsent(process, Relay::new).heardMs = monotonicMs.getAsLong();
+    relays.compute(
+        process,
+        (_, known) -> {
+          var heartbeat = known == null ? new Heartbeat(process, call, monotonicMs) : known.heartbeat;
+          heartbeat.heard();
+          return new Relay(heartbeat, monotonicMs.getAsLong());
+        });
+  }
+
+  /** Stops calling those that answer, and have passed nothing on for so long. */
+  void forgetIdle(long ms) {
+    long nowMs = monotonicMs.getAsLong();
+    relays.values().removeIf(it -> nowMs - it.passedOnMs - it.heartbeat.silentForMs() > ms);
   }
 
   /**
@@ -36,33 +45,11 @@ final class RelayWatch {
    * milliseconds. One thread must ask several times a second.
    */
   Optional<String> newlySilent(long withinMs) {
-    long nowMs = monotonicMs.getAsLong();
-    relays.values().forEach(relay -> relay.callIfDue(nowMs));
-    return relays.values().stream()
-        .filter(it -> nowMs - it.heardMs > SILENT_AFTER_MS)
-        .filter(it -> nowMs - it.heardMs <= withinMs)
-        .map(it -> it.name)
+    relays.values().forEach(relay -> relay.heartbeat.callIfDue());
+    return relays.entrySet().stream()
+        .filter(it -> it.getValue().heartbeat.isSilent())
+        .filter(it -> it.getValue().heartbeat.silentForMs() <= withinMs)
+        .map(Map.Entry::getKey)
         .findAny();
-  }
-
-  private final class Relay {
-    final String name;
-    volatile long heardMs = monotonicMs.getAsLong();
-    private long calledMs = heardMs - CALL_EVERY_MS;
-    private CompletableFuture<?> answer = CompletableFuture.completedFuture(true);
-
-    Relay(String name) {
-      this.name = name;
-    }
-
-    void callIfDue(long nowMs) {
-      if (answer.isDone() && nowMs - calledMs >= CALL_EVERY_MS) {
-        calledMs = nowMs;
-        answer =
-            call.apply(name)
-                .orTimeout(PATIENCE_MS, TimeUnit.MILLISECONDS)
-                .thenRun(() -> heardMs = monotonicMs.getAsLong());
-      }
-    }
   }
 }

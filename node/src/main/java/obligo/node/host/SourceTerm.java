@@ -176,6 +176,17 @@ final class SourceTerm {
     }
   }
 
+  void postsMayHangAt(String process) {
+    source.noteSilentProcess(process, readClock());
+  }
+
+  void lockedOut(String writer) {
+    if (!isClosing) {
+      source.noteLockedOut(writer, readClock());
+      saveAnyDoubts();
+    }
+  }
+
   private void saveAnyDoubts() {
     if (source.hasUnsavedDoubts()) {
       savePost(source.notePosition(readClock()));

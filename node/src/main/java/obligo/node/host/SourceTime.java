@@ -12,17 +12,19 @@ import obligo.storage.Transport;
  *
  * @param origin empty if it has no source
  * @param calls by which it asks when other folders began
+ * @param processes says when one has fallen silent
  * @param copiesHeardOf the {@link #copyBeganMs} of each peer that it has asked
  */
 record SourceTime(
     AgreedClock clock,
     Optional<FolderOrigin> origin,
     Transport calls,
+    ProcessWatch processes,
     Map<String, CompletableFuture<Long>> copiesHeardOf) {
   private static final long MOST_SKEW_MS = 1000;
 
-  SourceTime(AgreedClock clock, Optional<FolderOrigin> origin, Transport calls) {
-    this(clock, origin, calls, new ConcurrentHashMap<>());
+  SourceTime(AgreedClock clock, Optional<FolderOrigin> origin, Transport calls, ProcessWatch processes) {
+    this(clock, origin, calls, processes, new ConcurrentHashMap<>());
   }
 
   /** Whether its clock has been checked against another, and has dated its folder. */

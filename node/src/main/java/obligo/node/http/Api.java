@@ -30,7 +30,7 @@ public final class Api {
   private final List<Operation> routes;
   private final Forwarding forwarding;
   private final EventPosts events;
-  private final ArrivalPaths arrivals;
+  private final PostPaths paths;
 
   public Api(Host host, Directory directory, Keyring keyring) {
     Peers peers = new Peers(host.name(), directory, keyring);
@@ -41,7 +41,7 @@ public final class Api {
     forwarding = new Forwarding(peers);
     var formats = new RecordFormats(host, directory, schemas);
     var topics = new Topics(host, leaders, formats);
-    arrivals = new ArrivalPaths(host, directory);
+    paths = new PostPaths(host, directory);
     events =
         new EventPosts(
             host, ingest, formats, new SourceLeaders(host, directory, peers, forwarding), metrics);
@@ -173,7 +173,7 @@ public final class Api {
       if (path.matches() && route.method().equals(method)) {
         request.tokenInDoubt().ifPresent(token -> events.refusedUnchecked(request.path(), token));
         route.access().check(request);
-        arrivals.note(request);
+        paths.note(request);
         try {
           route.handler().handle(request, path);
         } catch (Problem problem) {

@@ -149,7 +149,11 @@ final class EventPosts {
         sender = query.sender();
         List<SourceRecord> records = read(request, node);
         SourceRecord.Id key = key(request, source.source(), records).orElse(null);
-        answer = arrival.save(query.post(records, key, arrival.arrivedMs(), host.clock().nowMs()));
+        LiveSource.Post post = query.post(records, key, arrival.arrivedMs(), host.clock().nowMs());
+        if (!post.writer().equals(LiveSource.NO_WRITER)) {
+          source.isGranted(post.writer(), post.isLast(), request.revocation());
+        }
+        answer = arrival.save(post);
       } catch (IOException | RuntimeException refusal) {
         source.refused(sender, reasonOf(refusal), salvage(request, node, refusal));
         throw refusal;

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import obligo.node.security.Grant;
 import obligo.node.security.Tokens;
 import org.jspecify.annotations.Nullable;
@@ -193,6 +194,13 @@ final class Request implements AutoCloseable {
   private static Optional<Grant> lookUp(String token, Tokens tokens) {
     tokens.refresh();
     return tokens.check(token);
+  }
+
+  /** Says at any later time whether its token has been revoked. It keeps nothing else of it. */
+  BooleanSupplier revocation() {
+    String token = token();
+    Tokens known = tokens;
+    return () -> lookUp(token, known).isEmpty() && !known.mayBeGood(token);
   }
 
   /** Its token, if this process cannot tell whether that is good. */

@@ -40,7 +40,8 @@ class OriginCallsTest {
             (peer, _, _) -> {
               asked.add(peer);
               return new CompletableFuture<>();
-            });
+            },
+            new ProcessWatch("b", List::of, _ -> new CompletableFuture<>(), _ -> {}, () -> 0));
     var calls = new OriginCalls(time, List.of("a", "c"), List.of("a", "b"));
 
     assertThat(calls.mayHaveLostItsSite(2_000_000)).isFalse();

@@ -34,6 +34,19 @@ class RelayWatchTest {
     assertThat(silencesUntil(40_000)).isEmpty();
   }
 
+  @Test
+  void anIdleRelayIsForgottenUnlessItFellSilentWhileItWasInUse() {
+    watch.passedOnBy("idle");
+    var _ = silencesUntil(15_000);
+    watch.passedOnBy("busy");
+    answer = new CompletableFuture<>();
+    nowMs += 12_000;
+    watch.forgetIdle(10_000);
+    assertThat(watch.newlySilent(60_000)).contains("busy");
+    watch.passedOnBy("busy");
+    assertThat(watch.newlySilent(60_000)).isEmpty();
+  }
+
   private List<Long> silencesUntil(long endMs) {
     List<Long> times = new ArrayList<>();
     for (; nowMs < endMs; nowMs += 100) {

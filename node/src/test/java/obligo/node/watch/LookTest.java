@@ -65,7 +65,7 @@ class LookTest {
             null,
             List.of(),
             List.of(),
-            Map.of());
+            Map.of(), List.of());
     var lead =
         new ProcessReport.Lead(
             null,
