@@ -1,6 +1,6 @@
 # arrival-paused-relay: by arrival, a post that hung or failed gave a false `broken`
 
-**Fixed for a failover, and for a replica or a known relay that has just fallen silent.** Found by a model that tested the sources' fixes at 23900b49. A model that tested the clients found the two cases of a failover.
+**Fixed for a failover, for any process that has just fallen silent, and for a token that is revoked while in use.** Found by a model that tested the sources' fixes at 23900b49. A model that tested the clients found the two cases of a failover.
 
 **How it showed.** A payment was posted 2 s after its sale, at a paused follower. It hung for 4 s, and the leader sealed that time as empty. With the leader paused, 6 of 9 paid sales were `broken`. With the leader killed, a sale that was sent again after 8 s counted as prompt.
 
@@ -28,14 +28,26 @@ That left a process which has no replica of the node.
 
 That broke A3, by which a revoked token can do nothing. The cost was thought to be ten minutes of gaps, but a gap also makes every key of a state unknown. A model that tested the fix sent one empty post with a revoked token that no writer used, and 40 of 40 later verdicts on a state were `undecided`.
 
-## What is open
+## Any process, a brief cut, and a gap at the revocation
 
-A post may hang at a process that has passed none on to this leader, or at one that has long been silent. No design keeps both S13 and D7 there.
+A model that tested 2ac8620d found two more cases. W205: a post hung at a process that had passed none on, or at a follower while its named writer's ticks went on. W206: a follower's cut of 1.3 s left a gap of 4 s, and a post that had failed there came after 9 s.
 
-Take two runs in which such a process is paused, and a sale must be paid within 5 s. In one there is no payment. In the other it is posted in time at the paused process, and its writer waits for 8 s. Until then every running process has the same disk, clocks and messages in both. In the first, D7 and V8 demand `broken` on time, since no node is missing. So the second gets it too.
+**Fix.** The processes [watch each other in a ring](../writers-and-watermarks.md#doubts), and every source hears of a silence. Sources with times stay `retry` behind, named writers included. By arrival, each such gap lasts for at least `retry`.
+We had held that no design could cover a process which has passed nothing on, since no node is missing then. But promise 4 lets a verdict be late or `undecided` under any fault, and a silent process is one.
 
-To leave a gap for as long as any process is silent would keep S13, but one dead machine would then make every such source's verdicts `undecided`. Records with times of their own do not have this fault.
+A source by arrival also remembers each writer's last token for a minute. If that is revoked, its time is a gap until the writer is back or is skipped. The operator's act makes the gap, and no use of the token does, so A3 holds.
 
-A post with a revoked token leaves no gap, since a thief could send just the same. A gap at the revocation itself would keep A3, and was not built.
+**Cost.** By arrival, the restart of any process leaves a gap of twice `retry`.
 
-`CoverageTest.byArrivalNoTimeIsSealedWhileAPostMayHangElsewhere` and `ArrivalPathsTest.aSourceKnowsThatItsWriterHasLostItsToken` are expected to fail.
+**Test.** `ProcessWatchTest`, `TokenWatchTest`, `ArrivalPathsTest` and `DoubtsTest`.
+
+## Why no design can do better
+
+What is left is a stated [assumption](../../docs/promises.md#sources-and-kafka). A post may hang in the network, or at a process that has long been silent. Or its token may never have been in use.
+
+Take two runs in which a process has been paused for an hour, and a sale must be paid within 5 s. In one there is no payment. In the other it is posted in time at the paused process, and its writer waits for 8 s. Until then every running process has the same disk, clocks and messages in both.
+In the first, D7 and V8 demand `broken`, since no node is missing and one dead machine may not stop a source for good. So the second gets it too.
+
+A post with an unknown token leaves no gap, since a stranger could send just the same.
+
+`CoverageTest.byArrivalNoTimeIsSealedWhileAPostMayHangElsewhere` shows the first case, and is expected to fail.

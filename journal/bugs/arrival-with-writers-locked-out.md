@@ -14,4 +14,4 @@ Found by a model that tested the operator's tools at 32e096cd.
 
 ## A revoked token
 
-A writer whose token was revoked, and which had its new one 20 s later, got 30 of 106 `broken`. That is open: [its fix was undone](arrival-paused-relay.md#revoked-tokens-a-fix-that-was-undone).
+A writer whose token was revoked, and which had its new one 20 s later, got 30 of 106 `broken`. [A first fix was undone](arrival-paused-relay.md#revoked-tokens-a-fix-that-was-undone), and the revocation itself now leaves the gap.

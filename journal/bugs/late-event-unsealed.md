@@ -12,4 +12,4 @@ Found by a model that tested the two cores at 00813cf4.
 
 **Cost.** Version 8 of the journal. Each late event is stored and sent once more, and the second list can take another 4 MiB. While events keep coming late, a hub may send each idle peer five more packets a second.
 
-An owner that the news has not reached can [still miss the event](late-event.md#what-is-open).
+An owner that the news has not reached can [still miss the event](late-event.md#why-no-design-can-do-better).

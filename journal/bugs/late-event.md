@@ -39,9 +39,9 @@ A model that tested the fix at f746f37c found both, with no fault. `LateMatchesT
 - **A step that was saved after its window** gave a false `broken` or `met`. It left no match in the instance, which was taken to show that it had another key. That holds only at a window's start. A step's window now has boundaries where it may start and where it may end, and at the end no match is needed. So a late step of another key that crosses there still hides a verdict that rests on an absence. Comparing it with the bound events would mend that, and was not tried.
 - **A beat that moved within the window** of `historically beat` gave a false `broken`. Boundaries at the two ends are enough only where some epoch must have a match. Where each must, each now has one.
 
-## What is open
+## Why no design can do better
 
-A verdict that is given before the event has come misses it. `LateMatchesTest.aVerdictThatCameBeforeALateEventHasIt` shows that, and is expected to fail.
+This is a stated [assumption](../../docs/promises.md#sources-and-kafka) of `"lateness"`, which [exact writers](../writers-and-watermarks.md#exact-writers) do not need. A verdict that is given before the event has come misses it. `LateMatchesTest.aVerdictThatCameBeforeALateEventHasIt` shows that, and is expected to fail.
 
 **No fix is possible.** Take a sale that must be paid within 5 s, and two runs. In the first nobody pays. In the second somebody pays in time, but the record is held up outside the cluster, while its writer goes on stating later times.
 

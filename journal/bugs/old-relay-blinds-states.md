@@ -1,6 +1,6 @@
 # old-relay-blinds-states: a process that once passed a post on leaves a needless gap
 
-**Open.** Found by a model that tested [the fix for a silent relay](arrival-paused-relay.md#other-processes), which caused it.
+**A stated cost of `"arrival"`, which [no design avoids](../writers-and-watermarks.md#what-no-design-can-know).** It now holds of any process. Found by a model that tested [the fix for a silent relay](arrival-paused-relay.md#other-processes), which caused it.
 
 **How it showed.** One post went to a source by arrival through a process with no replica of its node, and all later ones went to the leader. That process was killed 15 s later. No post hung or failed, but the source left a gap, and 39 of 39 later verdicts on a state were `undecided`. Before that fix, all were `met`.
 

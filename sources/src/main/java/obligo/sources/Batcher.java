@@ -141,34 +141,48 @@ public final class Batcher {
   public Placed place(
       List<SourceRecord> records, int writer, long stampMs, Consumer<SourceRecord> onFresh) {
     earlier.advanceTo(stampMs);
-    return place(records, null, Set.of(), writer, stampMs, onFresh);
+    return place(records, null, null, writer, stampMs, onFresh);
   }
 
   /** The same for a post. If one with its key has been saved, all its records are repeats. */
   Placed place(
       LiveSource.Post post, int writer, long stampMs, long nowMs, Consumer<SourceRecord> onFresh) {
     earlier.advanceTo(stampMs);
-    Set<SourceRecord.Id> expired = expiredIdsOfOpenEpochs(post, nowMs);
+    long oldMs = nowMs - context.source().timing().repeatsWithinMs() / 2;
+    if (!context.source().guessesAboutPosts()
+        || SourceRecord.oldestMs(post.records(), oldMs) == oldMs) {
+      return place(post.records(), post.key(), null, writer, stampMs, onFresh);
+    }
+    Set<SourceRecord.Id> expired = expiredIdsOfOpenEpochs(post);
     return post.key() != null && expired.contains(post.key())
-        ? placeRepeats(post.records().size(), stampMs)
+        ? placeRepeats(post, stampMs)
         : place(post.records(), post.key(), expired, writer, stampMs, onFresh);
   }
 
-  /** An entry without events, for so many records that are saved already. */
-  Placed placeRepeats(int records, long stampMs) {
-    return take(List.of(), stampMs, Map.of(), new RecordCounts(0, 0, records, 0));
+  /** An entry without events, for a post that is saved already. */
+  Placed placeRepeats(LiveSource.Post post, long stampMs) {
+    SourceRecord.Id key = post.key();
+    return take(
+        List.of(),
+        stampMs,
+        key != null && needsRenewal(key, stampMs) ? Map.of(key, MemberDigests.NONE) : Map.of(),
+        new RecordCounts(0, 0, post.records().size(), 0));
+  }
+
+  Placed placeNothing(long stampMs) {
+    return take(List.of(), stampMs, Map.of(), RecordCounts.NONE);
+  }
+
+  /** Whoever sends a post again has had no answer, and may go on for longer than its ids last. */
+  private boolean needsRenewal(SourceRecord.Id id, long stampMs) {
+    return wasSavedBefore(id, stampMs - context.source().timing().repeatsWithinMs() / 4);
   }
 
   /**
    * Those of a post's ids that the heap has forgotten, though the entry that saved them has a part
-   * in one of the post's epochs that is still open. Only a post that is old can have any.
+   * in one of the post's epochs that is still open.
    */
-  private Set<SourceRecord.Id> expiredIdsOfOpenEpochs(LiveSource.Post post, long nowMs) {
-    Source source = context.source();
-    long oldMs = nowMs - source.timing().repeatsWithinMs() / 2;
-    if (!source.guessesAboutPosts() || SourceRecord.oldestMs(post.records(), oldMs) == oldMs) {
-      return Set.of();
-    }
+  private Set<SourceRecord.Id> expiredIdsOfOpenEpochs(LiveSource.Post post) {
     LongSummaryStatistics epochs =
         post.records().stream()
             .mapToLong(record -> times.epochAt(record.timeMs()))
@@ -195,10 +209,11 @@ public final class Batcher {
     return found;
   }
 
+  /** {@code expired} is null unless the records are old enough for their ids to run out. */
   private Placed place(
       List<SourceRecord> records,
       SourceRecord.@Nullable Id key,
-      Set<SourceRecord.Id> expired,
+      @Nullable Set<SourceRecord.Id> expired,
       int writer,
       long stampMs,
       Consumer<SourceRecord> onFresh) {
@@ -207,6 +222,7 @@ public final class Batcher {
     if (key != null) {
       freshIds.put(key, MemberDigests.NONE);
     }
+    Map<SourceRecord.Id, MemberDigests> renewed = new LinkedHashMap<>();
     SortedMap<Long, Content> onTime = new TreeMap<>();
     SortedMap<Long, Content> ifRestated = new TreeMap<>();
     List<SourceRecord> unplaced = new ArrayList<>();
@@ -216,8 +232,12 @@ public final class Batcher {
     for (SourceRecord record : records) {
       if (isSaved.test(record)
           || record.idsOfOriginals().stream()
-              .anyMatch(id -> freshIds.containsKey(id) || expired.contains(id))) {
+              .anyMatch(
+                  id -> freshIds.containsKey(id) || (expired != null && expired.contains(id)))) {
         repeated++;
+        if (expired != null && record.id() != null && needsRenewal(record.id(), stampMs)) {
+          renewed.put(record.id(), record.earlierIds().members());
+        }
         if (mayBeRestated(record)) {
           addTo(ifRestated, record, writer);
         }
@@ -239,6 +259,7 @@ public final class Batcher {
       }
     }
     requireRoomForIds(freshIds.size(), repeated > 0);
+    freshIds.putAll(renewed);
 
     List<EpochPart> parts = new ArrayList<>();
     onTime.forEach((epoch, content) -> parts.add(part(epoch, content, writer)));

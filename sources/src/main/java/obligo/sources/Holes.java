@@ -118,7 +118,6 @@ final class Holes {
 
   /** Returns its length if it may have been an ordinary pause, and otherwise 0. */
   private long leap(String writer, Rhythm rhythm, long fromMs, long toMs, long nowMs) {
-    long latenessMs = state.lateness.ms();
     long slackMs = Math.max(LEAST_SLACK_MS, PAUSES_OF_SLACK * rhythm.pauseMs);
     long lengthMs = toMs - fromMs;
     if (lengthMs <= slackMs) {
@@ -131,10 +130,12 @@ final class Holes {
                     > Math.max(Frontiers.SILENT_AFTER_MS, PAUSES_OF_A_GAP * rhythm.pauseMs));
     boolean isAwaited =
         rhythm.posts >= POSTS_TO_KNOW_A_WRITER
-            && toMs - Math.max(fromMs, state.sealedUntilMs()) > latenessMs;
+            && toMs - Math.max(fromMs, state.sealedUntilMs()) > slackMs;
     if (isGap || isAwaited) {
+      // A short hole is likely a pause, and so holds the seals back by little.
+      long marginMs = Math.min(state.lateness.ms(), lengthMs);
       state.doubts.add(
-          new Doubts.Doubt(writer, fromMs, toMs, latenessMs, slackMs, isGap, List.of()), nowMs);
+          new Doubts.Doubt(writer, fromMs, toMs, marginMs, slackMs, isGap, List.of()), nowMs);
     }
     rhythm.postsOfRun = 0;
     if (isGap) {

@@ -166,7 +166,7 @@ public final class LiveSource {
     Post post = writers.admit(sent, nowMs);
     Batcher.Placed placed =
         writers.isRepeat(post) || batcher.isRepeat(post.key)
-            ? batcher.placeRepeats(post.records.size(), stampMs())
+            ? batcher.placeRepeats(post, stampMs())
             : place(post, nowMs);
     onPlaced.run();
     state.counts = state.counts.plus(placed.counts());
@@ -257,7 +257,7 @@ public final class LiveSource {
   /** An entry without events, for what has changed of some partitions. */
   Batcher.Placed noteOffsets(List<String> partitions, long nowMs) {
     advanceTo(nowMs);
-    return state.entryOf(batcher.placeRepeats(0, stampMs()), partitions);
+    return state.entryOf(batcher.placeNothing(stampMs()), partitions);
   }
 
   /** An entry without events, for whatever has changed. */

@@ -57,6 +57,11 @@ public final class RefusedPost {
     return marks.isEmpty() ? List.of(mark) : List.of(marks.getFirst(), mark);
   }
 
+  /** Whether its return could be noticed. */
+  public boolean isRecognisable() {
+    return !marks.isEmpty();
+  }
+
   boolean mayHoldEvents() {
     return hasUnknownTimes || untilMs > 0;
   }

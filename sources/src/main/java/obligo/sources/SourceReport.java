@@ -56,7 +56,8 @@ final class SourceReport {
         nowMs - fastClockMs < A_LEAD_IS_NEWS_FOR_MS ? fastClock : null,
         state.batcher.knownTypes().steps(),
         state.lost.spans(),
-        state.batcher.passedOverTypes().lastEpochs(), Assumption.of(state.source));
+        state.batcher.passedOverTypes().lastEpochs(),
+        Assumption.of(state.source));
   }
 
   private Optional<String> aboutTheOperator() {

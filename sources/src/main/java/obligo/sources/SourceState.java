@@ -50,7 +50,8 @@ final class SourceState {
 
   /** By arrival, the writers whose tokens were revoked, and when. */
   final SavedMap<Long> lockedOut =
-      new SavedMap<>(ArrivalWriters.TAG, (timeMs, out) -> out.writeVarint(timeMs), ByteReader::readVarint);
+      new SavedMap<>(
+          ArrivalWriters.TAG, (timeMs, out) -> out.writeVarint(timeMs), ByteReader::readVarint);
 
   private final List<SavedMap<?>> maps;
 

@@ -61,6 +61,7 @@ public record SourceStatus(
         fastClock,
         knownTypes,
         lost,
-        lastPassedOver, assumes);
+        lastPassedOver,
+        assumes);
   }
 }

@@ -16,7 +16,9 @@ class AssumptionTest {
 
     byPlace.put("a", new TestNode("'time': 'arrival'").status().assumes());
     byPlace.put("b", new TestNode("'lateness': '2s', 'writers': 'any'").status().assumes());
-    byPlace.put("c", Assumption.of(Shop.source(TopicSourceTest.TOPIC + ", 'time': 'record', 'idle': 'cut'")));
+    byPlace.put(
+        "c",
+        Assumption.of(Shop.source(TopicSourceTest.TOPIC + ", 'time': 'record', 'idle': 'cut'")));
     assertThat(Assumption.describe(byPlace).lines().skip(1).map(it -> it.replaceAll(": \\w.*", "")))
         .containsExactly(
             "  \"lateness\" at b, c",

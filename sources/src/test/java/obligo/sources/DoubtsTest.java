@@ -270,6 +270,29 @@ class DoubtsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void norWhileItsPostKeepsComing(boolean hasIds) {
+    var node = new TestNode(hasIds ? NAMED : "'time': '/ts', 'unit': 'ms', " + NAMED);
+    long saved = 0;
+    while (node.nowMs < 600_000) {
+      saved +=
+          (hasIds ? node.post("a", sale(1, 0)) : node.postWithKey("a", "k", sale(1, 0))).saved();
+      tickUntil(node, node.nowMs + 9_000);
+    }
+    assertThat(saved).isOne();
+  }
+
+  @Test
+  void aHoleThatIsShorterThanTheLatenessIsWaitedForToo() {
+    TestNode node = steady("'lateness': '10s', 'writers': ['a']");
+    node.runUntil(38_000);
+    tickUntil(node, 48_000);
+    assertThat(node.post("a", sale(1, 31_000)).late()).isZero();
+    tickUntil(node, 70_000);
+    assertThat(node.gaps()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void aRestatementKeepsTheKeysWhoseEventsHaveOldIds(boolean comesLast) {
     var node = new TestNode(NAMED + ", 'states': 'reset'");
     node.post("a", record("opened", 1, 100) + record("opened", 2, 100));

@@ -206,7 +206,7 @@ class LiveSourceTest {
     assertThat(node.sealedUntilMs()).isEqualTo(18_000);
     assertThat(node.post("", sale(1, 20_000)).repeated()).isOne();
     node.runUntil(node.nowMs + 59_000);
-    assertThat(node.post("", sale(1, 20_000)).repeated()).isOne();
+    assertThat(node.post("", sale(1, node.nowMs)).repeated()).isOne();
     node.runUntil(node.nowMs + 5_000);
     assertThat(node.post("", sale(1, 20_000)).repeated()).as("after its stated time").isZero();
   }

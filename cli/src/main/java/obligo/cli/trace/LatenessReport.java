@@ -76,6 +76,10 @@ final class LatenessReport {
       return files.isEmpty()
           ? source.at() + ": no record with a time, so its events are unknown\n"
           : summary + "  each file is in order\n";
+    } else if (source.isExact()) {
+      return summary
+          + "  %,d out of order, by up to %s: a writer's until= must stay that far behind%n"
+              .formatted(outOfOrder, Durations.text(worstMs));
     }
     return summary
         + "  %,d out of order, by up to %s: that is the least lateness for this sample. The source has %s, so %,d could be late%n"

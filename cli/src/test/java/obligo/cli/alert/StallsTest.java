@@ -106,7 +106,8 @@ class StallsTest {
             null,
             List.of(),
             List.of(),
-            Map.of(), List.of());
+            Map.of(),
+            List.of());
     var node =
         new Overview.Node("a", "east", "a", false, false, 0L, 0L, 0, 0L, 0, 0, Map.of(), source);
     var watcher = new Stalls(50);

@@ -201,7 +201,10 @@ public final class Host implements AutoCloseable {
         seats.stream().anyMatch(seat -> cluster.sources().at(seat.participant()).isPresent());
     var time =
         new SourceTime(
-            clock, hasSources ? Optional.of(new FolderOrigin(folder)) : Optional.empty(), calls, silences.watch);
+            clock,
+            hasSources ? Optional.of(new FolderOrigin(folder)) : Optional.empty(),
+            calls,
+            silences.watch);
     ProcessHeap heap =
         hasSources
             ? ProcessHeap.withSources(heapBytes, seats.size())

@@ -71,11 +71,7 @@ public final class NodeSource implements AutoCloseable {
   private volatile @Nullable SourceTerm term;
 
   /** {@code newTerm} gives nothing unless this process leads. */
-  NodeSource(
-      String name,
-      Source source,
-      SourceTime time,
-      Supplier<Optional<SourceTerm>> newTerm) {
+  NodeSource(String name, Source source, SourceTime time, Supplier<Optional<SourceTerm>> newTerm) {
     clock = time.clock();
     relays = time.newRelayWatch();
     processes = time.processes();

@@ -80,7 +80,10 @@ final class ProcessWatch {
   /** A process whose silence began within the last so many milliseconds. Any thread may ask. */
   Optional<String> newlySilent(long withinMs) {
     return Optional.ofNullable(newest)
-        .filter(it -> monotonicMs.getAsLong() - it.noticedMs + Heartbeat.SILENT_AFTER_MS <= Math.max(withinMs, 2 * Heartbeat.SILENT_AFTER_MS))
+        .filter(
+            it ->
+                monotonicMs.getAsLong() - it.noticedMs + Heartbeat.SILENT_AFTER_MS
+                    <= Math.max(withinMs, 2 * Heartbeat.SILENT_AFTER_MS))
         .map(Silence::process);
   }
 }

@@ -28,7 +28,8 @@ final class RelayWatch {
     relays.compute(
         process,
         (_, known) -> {
-          var heartbeat = known == null ? new Heartbeat(process, call, monotonicMs) : known.heartbeat;
+          var heartbeat =
+              known == null ? new Heartbeat(process, call, monotonicMs) : known.heartbeat;
           heartbeat.heard();
           return new Relay(heartbeat, monotonicMs.getAsLong());
         });

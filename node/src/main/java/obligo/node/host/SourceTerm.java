@@ -338,11 +338,14 @@ final class SourceTerm {
     status = topic == null ? source.status(why, nowMs) : topic.status(why, nowMs);
   }
 
-  /** The writers that a source of "any" knew are lost with its epochs. */
+  /**
+   * The writers that a source of "any" knew are lost with its epochs, and so are exact writers'
+   * last posts.
+   */
   private void noteAnyLoss(long nowMs) {
     if (monitor.hasLostEpochs()) {
       source.noteLoss(nowMs);
-      if (!hasNotedItsLoss && context.source().isByClock()) {
+      if (!hasNotedItsLoss && (context.source().isByClock() || context.source().isExact())) {
         noteRestore(nowMs, nowMs);
       }
       hasNotedItsLoss = true;

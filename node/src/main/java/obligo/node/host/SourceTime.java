@@ -23,7 +23,8 @@ record SourceTime(
     Map<String, CompletableFuture<Long>> copiesHeardOf) {
   private static final long MOST_SKEW_MS = 1000;
 
-  SourceTime(AgreedClock clock, Optional<FolderOrigin> origin, Transport calls, ProcessWatch processes) {
+  SourceTime(
+      AgreedClock clock, Optional<FolderOrigin> origin, Transport calls, ProcessWatch processes) {
     this(clock, origin, calls, processes, new ConcurrentHashMap<>());
   }
 

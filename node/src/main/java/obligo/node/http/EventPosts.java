@@ -32,7 +32,7 @@ final class EventPosts {
   /** The header by which a post whose records have no ids is known when it is sent again. */
   static final String KEY = "Idempotency-Key";
 
-  /** Of a post that is too large, so much is read to know its records when they return. */
+  /** Of a post for which there is no room, so much is read to know its records when they return. */
   private static final int PREFIX_BYTES = 16 << 10;
 
   private static final Pattern TARGET = Pattern.compile(PATH + "(\\?.*)?");
@@ -220,19 +220,21 @@ final class EventPosts {
     int status = refusal instanceof Problem problem ? problem.status() : 0;
     if (source.isExact()
         || source.isByArrival()
-        || !(refusal instanceof BadInput || List.of(400, 413, 503).contains(status))) {
+        || !(refusal instanceof BadInput || List.of(400, 413, 429, 503).contains(status))) {
       return RefusedPost.unread();
     }
     try {
+      boolean lacksRoom = status == 413 || status == 429;
       byte[] body =
-          status == 413
+          lacksRoom
               ? request.bodyPrefix(PREFIX_BYTES)
               : request.body(Ingest.MAX_BODY_BYTES, TOO_LARGE);
       RefusedPost post = formats.salvage(request, node, body);
-      if (body.length > 0 && (status == 413 || PostQuery.tellsOfARefusal(request))) {
+      if (body.length == PREFIX_BYTES || (body.length > 0 && PostQuery.tellsOfARefusal(request))) {
         post.addUnreadPart();
       }
-      return post;
+      // Most writers do send again after a 429, and must not leave a gap then.
+      return status == 429 && !post.isRecognisable() ? RefusedPost.unread() : post;
     } catch (IOException | Problem unreadable) {
       refusal.addSuppressed(unreadable);
       return RefusedPost.unread();

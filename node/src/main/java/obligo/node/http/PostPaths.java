@@ -8,8 +8,7 @@ import obligo.node.host.JournalReplica;
 import obligo.node.host.NodeSource;
 
 /**
- * Tells a source that guesses which processes pass its posts on, since further ones may hang
- * there.
+ * Tells a source that guesses which processes pass its posts on, since further ones may hang there.
  */
 record PostPaths(Host host, Directory directory) {
   private static final Pattern PATH = Pattern.compile(EventPosts.PATH);
@@ -35,7 +34,8 @@ record PostPaths(Host host, Directory directory) {
         .filter(process -> !host.cluster().seats().of(node).contains(process))
         .filter(
             process ->
-                directory.deployment().processes().stream().anyMatch(it -> it.name().equals(process)))
+                directory.deployment().processes().stream()
+                    .anyMatch(it -> it.name().equals(process)))
         .ifPresent(source::passedOnBy);
   }
 }

@@ -15,7 +15,8 @@ class ProcessWatchTest {
   private final List<String> announced = new ArrayList<>();
   private long nowMs;
   private final ProcessWatch watch =
-      new ProcessWatch("c", () -> List.of("a", "b", "c", "d"), this::call, announced::add, () -> nowMs);
+      new ProcessWatch(
+          "c", () -> List.of("a", "b", "c", "d"), this::call, announced::add, () -> nowMs);
 
   private CompletableFuture<?> call(String process) {
     called.add(process);

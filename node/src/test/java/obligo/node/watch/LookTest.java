@@ -65,7 +65,8 @@ class LookTest {
             null,
             List.of(),
             List.of(),
-            Map.of(), List.of());
+            Map.of(),
+            List.of());
     var lead =
         new ProcessReport.Lead(
             null,
