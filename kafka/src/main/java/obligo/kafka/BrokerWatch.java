@@ -76,7 +76,7 @@ final class BrokerWatch implements Runnable {
     Moment asked = Moment.now();
     TopicFacts.State state = facts.describe();
     var _ = facts.ends(IntStream.range(0, state.topic().partitions()).boxed().toList());
-    if (state.unwritable().isEmpty()) {
+    if (state.brokers().trouble() == TopicPost.Trouble.NONE) {
       run = new Run(unbrokenSince(Moment.now()), asked);
     }
   }

@@ -25,16 +25,20 @@ import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.Deserializer;
+import org.apache.kafka.common.utils.Utils;
 
 /**
  * Makes Kafka's clients from a topic's file, which is read anew for each. The file's settings
  * replace the defaults here, but not those on which exactly once depends.
+ *
+ * @param seeds the brokers at which clients begin, in place of the file's. Or none
  */
-record Clients(Topic topic, Path folder) {
+record Clients(Topic topic, Path folder, List<Node> seeds) {
   static final Duration TIME_TO_CLOSE = Duration.ofSeconds(1);
 
   /** So that a broker's absence is soon reported. */
@@ -45,6 +49,18 @@ record Clients(Topic topic, Path folder) {
   private static final Pattern SECRET =
       Pattern.compile(
           "(?i)(password|secret)\\s*=|\\.(password|secret|jaas\\.config|keystore\\.key)[\\s=:]+\\S|:(?!//).+@");
+
+  Clients(Topic topic, Path folder) {
+    this(topic, folder, List.of());
+  }
+
+  Clients beginningAt(List<Node> brokers) {
+    return new Clients(topic, folder, brokers);
+  }
+
+  MetadataClient metadata(List<String> topics) {
+    return new MetadataClient(new AdminClientConfig(settings(IMPATIENT, Map.of())), topics);
+  }
 
   Admin admin() {
     return Admin.create(settings(IMPATIENT, Map.of()));
@@ -120,6 +136,11 @@ record Clients(Topic topic, Path folder) {
     defaults.forEach(settings::putIfAbsent);
     settings.putIfAbsent("enable.metrics.push", "false");
     settings.putAll(fixed);
+    if (!seeds.isEmpty()) {
+      settings.put(
+          AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG,
+          seeds.stream().map(it -> Utils.formatAddress(it.host(), it.port())).toList());
+    }
     return settings;
   }
 

@@ -1,70 +1,85 @@
 package obligo.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static obligo.kafka.Clients.await;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import obligo.formats.Cursor;
 import obligo.model.BadInput;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Uuid;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Where a sink keeps its cursor: a compacted topic beside that of its verdicts. */
-record CursorTopic(Clients clients) {
+/**
+ * Where a sink keeps its cursor: a compacted topic beside that of its verdicts. To delete it makes
+ * the sink begin again. If it only loses messages, the {@link CursorStamp}s elsewhere stand in.
+ */
+final class CursorTopic {
+  private static final Logger LOG = LoggerFactory.getLogger(CursorTopic.class);
   private static final byte[] KEY = "cursor".getBytes(UTF_8);
+
+  private final WrittenTopic verdicts;
+  private final SinkTopics.Made own;
+  private long lastNumber;
+
+  CursorTopic(SinkTopics topics) throws InterruptedException {
+    verdicts = topics.verdicts();
+    own = topics.compacted(nameFor(verdicts.name()));
+  }
 
   static String nameFor(String verdicts) {
     return verdicts + ".cursor";
   }
 
-  String name() {
-    return nameFor(clients.topic().name());
+  /** It must follow {@link #read}. */
+  CursorStamp stamp(Cursor cursor) {
+    return new CursorStamp(++lastNumber, own.id(), cursor);
   }
 
-  /** Makes this topic and the sink's others, unless they are there. */
-  void createAll(Admin admin) throws InterruptedException {
-    var verdicts = new NewTopic(clients.topic().name(), Optional.empty(), Optional.empty());
-    var existing = await(admin.listTopics().names());
-    for (NewTopic topic :
-        List.of(verdicts, compacted(name()), compacted(SinkHistory.nameFor(verdicts.name())))) {
-      if (!existing.contains(topic.name())) {
-        await(admin.createTopics(List.of(topic)).all());
-      }
-    }
-  }
-
-  private static NewTopic compacted(String name) {
-    return new NewTopic(name, Optional.of(1), Optional.empty())
-        .configs(Map.of("cleanup.policy", "compact", "segment.bytes", "16777216"));
-  }
-
-  ProducerRecord<byte[], byte[]> recordOf(Cursor cursor) {
-    return new ProducerRecord<>(name(), 0, KEY, cursor.toString().getBytes(UTF_8));
+  /** In the open transaction. */
+  void send(CursorStamp stamp, Producer<byte[], byte[]> producer) {
+    byte[] text = stamp.cursor().toString().getBytes(UTF_8);
+    var _ =
+        producer.send(
+            new ProducerRecord<>(own.topic().name(), 0, KEY, text, List.of(stamp.toHeader())));
   }
 
   /** The last that was committed. Any earlier writer must have been fenced. */
-  Optional<Cursor> read(Admin admin) throws InterruptedException {
-    var topic = new WrittenTopic(clients, admin, name());
-    long first = topic.firsts().getFirst();
-    long end = topic.ends().getFirst();
-    List<String> texts = new ArrayList<>();
-    for (long back = 16, from = end; from > first; back *= 16) {
-      from = Math.max(first, end - back);
-      topic.read(
-          0, from, end, it -> texts.add(it.value() == null ? "" : new String(it.value(), UTF_8)));
-      if (!texts.isEmpty()) {
-        return Optional.of(Cursor.parse(texts.getLast()));
-      }
+  Optional<Cursor> read(SinkHistory history) throws InterruptedException {
+    Optional<ConsumerRecord<byte[], byte[]>> last = own.topic().lastMessages().stream().findFirst();
+    Optional<CursorStamp> kept = last.flatMap(CursorStamp::of);
+    List<CursorStamp> others = new ArrayList<>(history.stamp().stream().toList());
+    verdicts.lastMessages().forEach(it -> CursorStamp.of(it).ifPresent(others::add));
+    lastNumber =
+        Stream.concat(kept.stream(), others.stream()).mapToLong(CursorStamp::number).max().orElse(0);
+    if (last.isPresent() && kept.isEmpty()) {
+      // A release without stamps wrote it, or an operator did.
+      byte[] text = last.get().value();
+      return Optional.of(Cursor.parse(text == null ? "" : new String(text, UTF_8)));
     }
-    if (first > 0) {
+    Optional<CursorStamp> newest =
+        Stream.concat(kept.stream(), others.stream().filter(this::isOfThisTopic))
+            .max(Comparator.comparingLong(CursorStamp::number));
+    if (newest.isPresent() && kept.isEmpty()) {
+      LOG.warn("{} has no cursor, so the sink goes on from a copy", own.topic().name());
+    }
+    boolean hadOneWithoutStamps = others.isEmpty() && !own.isNew() && history.showsVerdicts();
+    if (newest.isEmpty() && (hadOneWithoutStamps || own.topic().firsts().getFirst() > 0)) {
       throw new BadInput(
-          name()
+          own.topic().name()
               + " has lost the cursor, so verdicts could be written twice. To begin again, delete that topic");
     }
-    return Optional.empty();
+    return newest.map(CursorStamp::cursor);
+  }
+
+  /** Brokers before version 2.8 give topics no ids. */
+  private boolean isOfThisTopic(CursorStamp stamp) {
+    return stamp.topicId().equals(own.id()) && !own.id().equals(Uuid.ZERO_UUID.toString());
   }
 }

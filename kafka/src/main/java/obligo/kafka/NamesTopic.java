@@ -1,15 +1,8 @@
 package obligo.kafka;
 
-import static obligo.kafka.Clients.await;
-
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
@@ -32,21 +25,16 @@ record NamesTopic(WrittenTopic topic, String id) {
           "segment.bytes", "67108864",
           "compression.type", "zstd");
 
+  static String nameFor(String verdicts) {
+    return verdicts + SUFFIX;
+  }
+
   /** Makes it if it is missing. Empty if the brokers do not let this sink have one. */
-  static Optional<NamesTopic> beside(WrittenTopic verdicts) throws InterruptedException {
-    String name = verdicts.name() + SUFFIX;
-    Admin admin = verdicts.admin();
+  static Optional<NamesTopic> among(SinkTopics topics) throws InterruptedException {
+    WrittenTopic verdicts = topics.verdicts();
     try {
-      Uuid id;
-      if (await(admin.listTopics().names()).contains(name)) {
-        var described = await(admin.describeTopics(List.of(name)).allTopicNames());
-        id = Objects.requireNonNull(described.get(name)).topicId();
-      } else {
-        var wanted = new NewTopic(name, Optional.of(1), Optional.empty()).configs(SETTINGS);
-        id = await(admin.createTopics(List.of(wanted)).topicId(name));
-      }
-      return Optional.of(
-          new NamesTopic(new WrittenTopic(verdicts.clients(), admin, name), id.toString()));
+      SinkTopics.Made made = topics.provide(nameFor(verdicts.name()), SETTINGS);
+      return Optional.of(new NamesTopic(made.topic(), made.id()));
     } catch (InvalidConfigurationException | PolicyViolationException | TopicExistsException e) {
       // The first includes a lack of rights, and the last is a topic that it may not see.
       warn(verdicts.name(), e);

@@ -21,6 +21,7 @@ import obligo.sources.Topic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -35,7 +36,8 @@ import tools.jackson.databind.json.JsonMapper;
  * lineage " paired " uuid            a JSON list of {@link Pair}
  * </pre>
  *
- * <p>The {@link NamesTopic} has messages of the second kind, for all that the sink writes.
+ * <p>The {@link NamesTopic} has messages of the second kind, for all that the sink writes. Each
+ * mark has a {@link CursorStamp}.
  */
 final class SinkHistory {
   private static final String MARK = " mark ";
@@ -86,6 +88,10 @@ final class SinkHistory {
   private final Instances written;
   private final Optional<NamesTopic> names;
   private final List<Instance> unnamed = new ArrayList<>();
+  private Optional<CursorStamp> stamp = Optional.empty();
+
+  /** A verdict that waits to see whether it is the last of its transaction. */
+  private @Nullable ProducerRecord<byte[], byte[]> held;
 
   SinkHistory(
       WrittenTopic verdicts,
@@ -112,6 +118,7 @@ final class SinkHistory {
     if (key.startsWith(origin.lineage + MARK)) {
       Mark mark = JsonMapper.shared().readValue(message.value(), Mark.class);
       marks.put(mark.slot(), mark);
+      stamp = CursorStamp.of(message);
     } else if (key.startsWith(origin.lineage + WRITTEN)) {
       List<Instance> instances = instancesIn(message);
       if (instances.isEmpty()) {
@@ -136,6 +143,16 @@ final class SinkHistory {
     }
   }
 
+  /** That of the newest mark. */
+  Optional<CursorStamp> stamp() {
+    return stamp;
+  }
+
+  /** Whether the verdicts' topic had any at a mark. */
+  boolean showsVerdicts() {
+    return marks.values().stream().flatMap(it -> it.ends.stream()).anyMatch(end -> end > 0);
+  }
+
   /** Whether another incarnation of this cluster has taken the topic over from this one. */
   boolean isSuperseded() {
     return newestFirst().stream().map(Mark::incarnation).toList().indexOf(origin.incarnation) > 0;
@@ -147,7 +164,8 @@ final class SinkHistory {
    */
   void write(byte[] verdict) {
     if (!written.hasThatOf(verdict)) {
-      var _ = producer.send(new ProducerRecord<>(verdicts.name(), verdict));
+      sendHeld();
+      held = new ProducerRecord<>(verdicts.name(), verdict);
       names.ifPresent(_ -> unnamed.addAll(written.namesOfLogged(verdict)));
     }
     if (unnamed.size() + written.equalTriggers().unsaved().size() >= INSTANCES_IN_A_MESSAGE) {
@@ -156,9 +174,20 @@ final class SinkHistory {
   }
 
   /** A send that has failed makes this fail. */
-  void commit() {
+  void commit(CursorStamp after) {
+    if (held != null) {
+      held.headers().add(after.toHeader());
+    }
+    sendHeld();
     sendNamesAndPairs();
     producer.commitTransaction();
+  }
+
+  private void sendHeld() {
+    if (held != null) {
+      var _ = producer.send(held);
+      held = null;
+    }
   }
 
   private void sendNamesAndPairs() {
@@ -174,19 +203,21 @@ final class SinkHistory {
   }
 
   /** All up to the cursor must be committed, and no transaction be open. */
-  void mark(Cursor cursor) throws InterruptedException {
+  void mark(CursorStamp at) throws InterruptedException {
     Optional<Mark> last = newestFirst().stream().findFirst();
     long number = last.map(Mark::number).orElse(0L);
     var same =
         new Mark(
             number,
             origin.incarnation,
-            cursor.toString(),
+            at.cursor().toString(),
             verdicts.ends(),
             namesEnd(last, number + 1));
-    if (!last.equals(Optional.of(same))) {
+    boolean isStamped = stamp.filter(it -> it.topicId().equals(at.topicId())).isPresent();
+    if (!isStamped || !last.equals(Optional.of(same))) {
       var mark = new Mark(number + 1, same.incarnation, same.cursor, same.ends, same.names);
-      save(MARK + mark.slot(), mark);
+      save(MARK + mark.slot(), mark, at.toHeader());
+      stamp = Optional.of(at);
       marks.put(mark.slot(), mark);
     }
   }
@@ -278,17 +309,17 @@ final class SinkHistory {
     }
   }
 
-  private void save(String key, Object value) {
+  private void save(String key, Object value, Header... headers) {
     producer.beginTransaction();
-    send(topic, key, value);
+    send(topic, key, value, headers);
     producer.commitTransaction();
   }
 
-  private void send(WrittenTopic to, String key, Object value) {
+  private void send(WrittenTopic to, String key, Object value, Header... headers) {
     byte[] json = JsonMapper.shared().writeValueAsBytes(value);
     var _ =
         producer.send(
-            new ProducerRecord<>(to.name(), 0, (origin.lineage + key).getBytes(UTF_8), json));
+            new ProducerRecord<>(to.name(), 0, (origin.lineage + key).getBytes(UTF_8), json, List.of(headers)));
   }
 
   private List<Mark> newestFirst() {

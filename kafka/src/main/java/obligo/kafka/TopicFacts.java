@@ -14,16 +14,15 @@ import java.util.function.Function;
 import obligo.model.BadInput;
 import obligo.sources.TopicPost;
 import obligo.sources.TopicPost.Part;
+import obligo.sources.TopicPost.Trouble;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -31,46 +30,76 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 /** Asks the brokers about a topic that a source reads. */
 final class TopicFacts implements AutoCloseable {
   /**
-   * @param unwritable the partitions with too few replicas in sync to take a producer's records
+   * @param isSound whether only true leaders can have answered since the last description
+   * @param problem for an operator, or empty
    */
-  record State(TopicPost.Description topic, List<Integer> unwritable) {}
+  record State(
+      TopicPost.Description topic, boolean isSound, TopicPost.Brokers brokers, String problem) {}
 
   private final String topic;
+  private final TrustedBrokers brokers;
   private final Admin admin;
 
-  TopicFacts(Clients clients) {
-    topic = clients.topic().name();
-    admin = clients.admin();
+  TopicFacts(Clients anywhere) throws InterruptedException {
+    topic = anywhere.topic().name();
+    brokers = new TrustedBrokers(anywhere, List.of(topic));
+    try {
+      admin = brokers.clients().admin();
+    } catch (RuntimeException e) {
+      brokers.close();
+      throw e;
+    }
+  }
+
+  /** {@link #describe} vouches for what these learn, too. */
+  Clients clients() {
+    return brokers.clients();
   }
 
   /** Its settings may change at any time, so they are asked for each time. */
   State describe() throws InterruptedException {
     var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-    var described = admin.describeTopics(List.of(topic)).allTopicNames();
     var configured = admin.describeConfigs(List.of(resource)).all();
+    boolean isSound = brokers.check();
     try {
-      return stateOf(
-          Objects.requireNonNull(await(described).get(topic)),
-          Objects.requireNonNull(await(configured).get(resource)));
+      if (!brokers.leaders().newest().partitions().isEmpty()) {
+        return stateOf(isSound, Objects.requireNonNull(await(configured).get(resource)));
+      }
     } catch (UnknownTopicOrPartitionException _) {
-      throw new BadInput("there is no topic " + topic);
+      // It has just been deleted, or one broker has yet to hear of it.
     }
+    throw new BadInput("there is no topic " + topic);
   }
 
-  private State stateOf(TopicDescription description, Config settings) {
+  private State stateOf(boolean isSound, Config settings) {
+    Leaders leaders = brokers.leaders();
+    var partitions = leaders.newest().partitions();
     ConfigEntry policy = settings.get(TopicConfig.CLEANUP_POLICY_CONFIG);
     ConfigEntry inSync = settings.get(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG);
     int needed = inSync == null ? 1 : Integer.parseInt(inSync.value());
+    List<Integer> unwritable =
+        partitions.entrySet().stream()
+            .filter(it -> !it.getValue().takesRecords(needed))
+            .map(it -> it.getKey().partition())
+            .sorted()
+            .toList();
+    Trouble trouble =
+        !unwritable.isEmpty()
+            ? Trouble.UNWRITABLE
+            : !leaders.deposed().isEmpty()
+                ? Trouble.DEPOSED_LEADER
+                : leaders.isSure() ? Trouble.NONE : Trouble.SILENCE;
     return new State(
         new TopicPost.Description(
             topic,
-            description.topicId().toString(),
-            description.partitions().size(),
+            partitions.values().iterator().next().leadership().topicId().toString(),
+            partitions.size(),
             policy != null && policy.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT)),
-        description.partitions().stream()
-            .filter(it -> it.isr().size() < Math.min(needed, it.replicas().size()))
-            .map(TopicPartitionInfo::partition)
-            .toList());
+        isSound,
+        new TopicPost.Brokers(trouble, leaders.sumOfEpochs()),
+        unwritable.isEmpty()
+            ? brokers.doubt()
+            : "too few replicas are in sync for producers to write to the partitions " + unwritable);
   }
 
   /** Past any transaction that is open, so a consumer that has come so far waits for none. */
@@ -136,5 +165,6 @@ final class TopicFacts implements AutoCloseable {
   @Override
   public void close() {
     admin.close(Clients.TIME_TO_CLOSE);
+    brokers.close();
   }
 }

@@ -7,7 +7,9 @@ import obligo.node.report.ReportJson;
 import obligo.sources.Source;
 import obligo.sources.TopicPosition;
 import obligo.sources.TopicPost;
+import obligo.sources.TopicPost.Trouble;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,9 +44,10 @@ final class TopicReader implements Runnable {
   @Override
   public void run() {
     try {
-      while (true) {
+      for (Trouble trouble = Trouble.NONE; ; ) {
         try {
-          Optional<TopicPosition> position = post(TopicPost.saying(problem));
+          Optional<TopicPosition> position = post(TopicPost.saying(problem, trouble));
+          trouble = Trouble.NONE;
           if (position.isPresent()) {
             readWhileLedHere(position.get());
           } else if (!isRehearsed && watch.watchedForMs() > 0) {
@@ -53,12 +56,22 @@ final class TopicReader implements Runnable {
           Thread.sleep(STAND_BY_MS);
         } catch (KafkaException | BadInput e) {
           note(clients.describe(e));
+          trouble = troubleOf(e);
           Thread.sleep(AFTER_A_FAILURE_MS);
         }
       }
     } catch (InterruptedException _) {
       // That is how it is stopped.
     }
+  }
+
+  /** Other failures, such as a wrong password, say nothing of how producers fare. */
+  private static Trouble troubleOf(RuntimeException failure) {
+    return switch (failure) {
+      case TimeoutException _ -> Trouble.SILENCE;
+      case TrustedBrokers.Deposed _ -> Trouble.DEPOSED_LEADER;
+      default -> Trouble.NONE;
+    };
   }
 
   private void rehearse() throws InterruptedException {

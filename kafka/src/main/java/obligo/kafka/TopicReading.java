@@ -79,23 +79,24 @@ final class TopicReading implements AutoCloseable {
   private int turn;
   private boolean isSpent;
 
-  TopicReading(Clients clients, Source source, long beginningMs, BrokerWatch watch) {
+  TopicReading(Clients anywhere, Source source, long beginningMs, BrokerWatch watch)
+      throws InterruptedException {
     this.watch = watch;
-    this.clients = clients;
-    topic = clients.topic().name();
+    topic = anywhere.topic().name();
     cutsIdle = Objects.requireNonNull(source.kafka()).cutsIdle();
-    consumer = clients.consumer(values);
+    facts = new TopicFacts(anywhere);
+    clients = facts.clients();
+    try {
+      consumer = clients.consumer(values);
+    } catch (RuntimeException e) {
+      facts.close();
+      throw e;
+    }
     connections =
         consumer.metrics().values().stream()
             .filter(it -> it.metricName().name().equals("connection-creation-total"))
             .findAny()
             .orElseThrow();
-    try {
-      facts = new TopicFacts(clients);
-    } catch (RuntimeException e) {
-      consumer.close();
-      throw e;
-    }
     firstOffsets = new FirstOffsets(clients, facts, source, beginningMs);
   }
 
@@ -122,22 +123,25 @@ final class TopicReading implements AutoCloseable {
     TopicFacts.State state = facts.describe();
     TopicPost.Description now = state.topic();
     isCompacted = now.isCompacted();
-    if (!now.id().equals(id)) {
+    if (!state.isSound()) {
+      // A deposed leader's old end would pass for an idle partition's, or for a loss.
+      fetched = Fetched.NOTHING;
+      now = new TopicPost.Description(topic, "", 0, false);
+    } else if (!now.id().equals(id)) {
       id = now.id();
       forgetWhatIsFetched();
       connect(now.partitions());
       fetched = Fetched.NOTHING;
     }
+    fetched.parts.stream().filter(Part::followsLoss).forEach(this::logLoss);
     int partitions =
-        Math.max(now.partitions(), id.equals(saved.id()) ? saved.partitions().size() : 0);
-    boolean isWritable = state.unwritable().isEmpty();
+        Math.max(now.partitions(), now.id().equals(saved.id()) ? saved.partitions().size() : 0);
+    boolean isWritable = state.brokers().trouble() != TopicPost.Trouble.UNWRITABLE;
     return new TopicPost(
-        isWritable
-            ? problem
-            : "too few replicas are in sync for producers to write to the partitions "
-                + state.unwritable(),
+        state.problem().isEmpty() ? problem : state.problem(),
         saved.id(),
-        new TopicPost.Description(topic, id, partitions, isCompacted),
+        new TopicPost.Description(topic, now.id(), partitions, isCompacted),
+        state.brokers(),
         !fetched.ends.isEmpty() && isWritable ? saved.nowMs() : 0,
         watch.watchedForMs(),
         firstOffsets.keptFromMs(),
@@ -201,7 +205,8 @@ final class TopicReading implements AutoCloseable {
       isChecked = losses.isEmpty();
     }
     if (!losses.isEmpty()) {
-      return noted(replaced.backToTheUnread(losses));
+      losses.forEach(it -> buffers.remove(it.partition()));
+      return replaced.backToTheUnread(losses);
     }
     return isChecked ? partsOf(saved, wanted, ends) : List.of();
   }
@@ -228,17 +233,13 @@ final class TopicReading implements AutoCloseable {
     isChecked = false;
   }
 
-  private List<Part> noted(List<Part> losses) {
-    for (Part it : losses) {
-      buffers.remove(it.partition());
-      LOG.warn(
-          "{}-{} has lost offset {}. It goes on at {}, after a gap",
-          topic,
-          it.partition(),
-          it.from(),
-          it.next());
-    }
-    return losses;
+  private void logLoss(Part it) {
+    LOG.warn(
+        "{}-{} has lost offset {}. It goes on at {}, after a gap",
+        topic,
+        it.partition(),
+        it.from(),
+        it.next());
   }
 
   /**

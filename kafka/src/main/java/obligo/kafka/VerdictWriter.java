@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -42,11 +44,24 @@ final class VerdictWriter implements Runnable {
 
   private static final Duration BETWEEN_MARKS = Duration.ofSeconds(10);
 
+  /** What one attempt writes through. */
+  private record Output(
+      CursorTopic cursors, SinkHistory history, Producer<byte[], byte[]> producer) {
+    void commit(Cursor after) {
+      CursorStamp stamp = cursors.stamp(after);
+      cursors.send(stamp, producer);
+      history.commit(stamp);
+    }
+
+    void mark(Cursor committed) throws InterruptedException {
+      history.mark(cursors.stamp(committed));
+    }
+  }
+
   private final Sink sink;
   private final SinkHistory.Origin origin;
   private final Clients clients;
   private final Path scratchFolder;
-  private final CursorTopic cursors;
   private final Supplier<Endpoints> cluster;
   private final LocalLeader watcher;
   private String problem = "";
@@ -67,7 +82,6 @@ final class VerdictWriter implements Runnable {
     this.sink = sink;
     this.scratchFolder = scratchFolder;
     this.clients = new Clients(sink.topic(), folder);
-    this.cursors = new CursorTopic(clients);
     this.cluster = cluster;
     this.watcher = watcher;
   }
@@ -83,7 +97,7 @@ final class VerdictWriter implements Runnable {
         } catch (CursorRefused e) {
           note(
               "its cursor is refused. To begin again with all that the log keeps, delete the topic %s. The log says: %s"
-                  .formatted(cursors.name(), e.getMessage()));
+                  .formatted(CursorTopic.nameFor(sink.topic().name()), e.getMessage()));
         } catch (KafkaException | BadInput | Unavailable | JacksonException e) {
           note(clients.describe(e));
           mayKeepNames &= !NamesTopic.warnIfRefused(sink.topic().name(), e);
@@ -96,24 +110,38 @@ final class VerdictWriter implements Runnable {
   }
 
   private void writeWhileWatched() throws InterruptedException {
-    Admin admin = clients.admin();
-    try {
-      cursors.createAll(admin);
-      var topic = new WrittenTopic(clients, admin, sink.topic().name());
-      Optional<NamesTopic> names = mayKeepNames ? NamesTopic.beside(topic) : Optional.empty();
-      Producer<byte[], byte[]> producer = clients.producer(origin.sinks());
-      try (var scratch = new ScratchMap(scratchFolder)) {
-        producer.initTransactions();
-        resume(topic, names, producer, scratch);
+    String name = sink.topic().name();
+    var all = new ArrayList<>(List.of(name, CursorTopic.nameFor(name), SinkHistory.nameFor(name)));
+    if (mayKeepNames) {
+      all.add(NamesTopic.nameFor(name));
+    }
+    try (var brokers = new TrustedBrokers(clients, all)) {
+      Admin admin = brokers.clients().admin();
+      try {
+        writeThrough(brokers, new SinkTopics(new WrittenTopic(brokers.clients(), admin, name)));
       } finally {
-        producer.close(Clients.TIME_TO_CLOSE);
+        admin.close(Clients.TIME_TO_CLOSE);
       }
-    } finally {
-      admin.close(Clients.TIME_TO_CLOSE);
     }
   }
 
-  private void resume(
+  private void writeThrough(TrustedBrokers brokers, SinkTopics topics) throws InterruptedException {
+    var cursors = new CursorTopic(topics);
+    var _ = topics.compacted(SinkHistory.nameFor(sink.topic().name()));
+    Optional<NamesTopic> names = mayKeepNames ? NamesTopic.among(topics) : Optional.empty();
+    Producer<byte[], byte[]> producer = brokers.clients().producer(origin.sinks());
+    try (var scratch = new ScratchMap(scratchFolder)) {
+      producer.initTransactions();
+      var _ = brokers.check();
+      resume(
+          new Output(cursors, historyOf(topics.verdicts(), names, producer, scratch), producer),
+          brokers);
+    } finally {
+      producer.close(Clients.TIME_TO_CLOSE);
+    }
+  }
+
+  private SinkHistory historyOf(
       WrittenTopic topic,
       Optional<NamesTopic> names,
       Producer<byte[], byte[]> producer,
@@ -125,33 +153,37 @@ final class VerdictWriter implements Runnable {
             origin.topicNodes(),
             () -> new Operator(cluster.get()).get("/v1/status"));
     var bases = RuleBases.of(watcher::seats);
-    var history =
-        new SinkHistory(
+    return new SinkHistory(
             topic,
             names,
             origin,
             new Instances(scratch, resealed, bases, origin.first()),
             producer);
+  }
+
+  private void resume(Output out, TrustedBrokers brokers) throws InterruptedException {
+    SinkHistory history = out.history;
     isSuperseded = history.isSuperseded();
     if (isSuperseded) {
       throw new BadInput(
           "a cluster that was restored from a backup has taken this one's topic over. Stop this one, since what it acknowledges is not in the other");
     }
-    Optional<Cursor> saved = cursors.read(topic.admin());
+    Optional<Cursor> saved = out.cursors.read(history);
+    brokers.requireSound();
     if (saved.isEmpty()) {
       history.beginAgain();
     }
     Cursor from = saved.orElse(Cursor.notBegun(origin.partitions()));
-    history.mark(from);
+    out.mark(from);
     while (true) {
       try (var blocks = new VerdictBlocks(cluster.get(), sink.query().after(from))) {
-        copy(from, blocks, producer, history);
+        copy(from, blocks, out);
         return;
       } catch (CursorRefused e) {
         from = history.rewind(this::isInTheLog).orElseThrow(() -> e);
-        producer.beginTransaction();
-        var _ = producer.send(cursors.recordOf(from));
-        producer.commitTransaction();
+        brokers.requireSound();
+        out.producer.beginTransaction();
+        out.commit(from);
         LOG.info("The log was restored, so {} goes on from {}", sink.topic().name(), from);
       }
     }
@@ -177,8 +209,7 @@ final class VerdictWriter implements Runnable {
             .toArray(LogPosition[]::new));
   }
 
-  private void copy(
-      Cursor from, VerdictBlocks blocks, Producer<byte[], byte[]> producer, SinkHistory history)
+  private void copy(Cursor from, VerdictBlocks blocks, Output out)
       throws InterruptedException {
     long reportedNanos = System.nanoTime();
     long committedNanos = System.nanoTime();
@@ -188,12 +219,12 @@ final class VerdictWriter implements Runnable {
       Optional<Block> first = blocks.next(BETWEEN_REPORTS);
       if (first.isPresent()
           && (first.get().lines().length > 0 || hasPassed(BETWEEN_BARE_CURSORS, committedNanos))) {
-        committed = commit(first.get(), blocks, producer, history);
+        committed = commit(first.get(), blocks, out);
         committedNanos = System.nanoTime();
         note("");
       }
       if (hasPassed(BETWEEN_MARKS, markedNanos)) {
-        history.mark(committed);
+        out.mark(committed);
         markedNanos = System.nanoTime();
       }
       if (hasPassed(BETWEEN_REPORTS, reportedNanos)) {
@@ -207,20 +238,18 @@ final class VerdictWriter implements Runnable {
     }
   }
 
-  private Cursor commit(
-      Block first, VerdictBlocks more, Producer<byte[], byte[]> producer, SinkHistory history)
+  private Cursor commit(Block first, VerdictBlocks more, Output out)
       throws InterruptedException {
     long beganNanos = System.nanoTime();
-    producer.beginTransaction();
+    out.producer.beginTransaction();
     Cursor after = first.after();
     for (Optional<Block> block = Optional.of(first); block.isPresent(); ) {
-      send(block.get().lines(), history);
+      send(block.get().lines(), out.history);
       after = block.get().after();
       block =
           hasPassed(LONGEST_TRANSACTION, beganNanos) ? Optional.empty() : more.next(Duration.ZERO);
     }
-    var _ = producer.send(cursors.recordOf(after));
-    history.commit();
+    out.commit(after);
     return after;
   }
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * are on one machine and of one build, so this has no version.
  *
  * <pre>
- * post    = problem knownId name id partitions isCompacted answeredAfter watchedFor keptFrom count end* count part*
+ * post    = problem knownId name id partitions isCompacted trouble epochs answeredAfter watchedFor keptFrom count end* count part*
  * part    = partition from next leaderEpoch followsLoss idleAt count message*
  * message = offset leaderEpoch timestamp isTooLarge hasValue value?
  * </pre>
@@ -34,6 +34,7 @@ public record TopicPost(
     String problem,
     String knownId,
     Description topic,
+    Brokers brokers,
     long answeredAfterMs,
     long watchedForMs,
     long keptFromMs,
@@ -55,6 +56,29 @@ public record TopicPost(
 
   /** What Kafka says of a topic. It has no partitions if Kafka was not asked. */
   public record Description(String name, String id, int partitions, boolean isCompacted) {}
+
+  /** Why producers may be unable to write to some partition. */
+  public enum Trouble {
+    NONE,
+
+    /** A broker that is needed does not answer the reader, which may be the one that is cut off. */
+    SILENCE,
+
+    /** A partition has no leader, or too few replicas in sync. */
+    UNWRITABLE,
+
+    /** A broker that has been replaced still acts as a leader. The true one may be open. */
+    DEPOSED_LEADER
+  }
+
+  /**
+   * How the brokers were when this post was made.
+   *
+   * @param sumOfEpochs of all partitions' leaders, which changes whenever one fails or restarts
+   */
+  public record Brokers(Trouble trouble, long sumOfEpochs) {
+    public static final Brokers WELL = new Brokers(Trouble.NONE, 0);
+  }
 
   /**
    * All the committed messages of a partition from one offset to before another.
@@ -86,10 +110,29 @@ public record TopicPost(
       boolean isTooLarge,
       byte @Nullable [] value) {}
 
+  /** One whose reader has seen no trouble, and no election. */
+  public TopicPost(
+      String problem,
+      String knownId,
+      Description topic,
+      long answeredAfterMs,
+      long watchedForMs,
+      long keptFromMs,
+      List<Long> ends,
+      List<Part> parts) {
+    this(problem, knownId, topic, Brokers.WELL, answeredAfterMs, watchedForMs, keptFromMs, ends, parts);
+  }
+
   /** One that only asks for the position. */
   public static TopicPost saying(String problem) {
+    return saying(problem, Trouble.NONE);
+  }
+
+  /** The same, from a reader that has just met that trouble. */
+  public static TopicPost saying(String problem, Trouble trouble) {
+    var unknown = new Description("", "", 0, false);
     return new TopicPost(
-        problem, "", new Description("", "", 0, false), 0, 0, 0, List.of(), List.of());
+        problem, "", unknown, new Brokers(trouble, 0), 0, 0, 0, List.of(), List.of());
   }
 
   public byte[] toBytes() {
@@ -97,6 +140,8 @@ public record TopicPost(
     List.of(problem, knownId, topic.name, topic.id).forEach(out::writeText);
     out.writeVarint(topic.partitions);
     out.writeBool(topic.isCompacted);
+    out.writeVarint(List.of(Trouble.values()).indexOf(brokers.trouble));
+    out.writeVarint(brokers.sumOfEpochs);
     out.writeVarint(answeredAfterMs);
     out.writeVarint(watchedForMs);
     out.writeVarint(keptFromMs);
@@ -136,6 +181,9 @@ public record TopicPost(
     String id = in.readText();
     int partitions = in.readBelow(MOST_PARTITIONS + 1);
     var topic = new Description(name, id, partitions, in.readBool());
+    var brokers =
+        new Brokers(
+            Trouble.values()[in.readBelow(Trouble.values().length)], in.readAtMost(Long.MAX_VALUE - 1));
     long answeredAfterMs = in.readAtMost(Long.MAX_VALUE);
     long watchedForMs = in.readAtMost(Long.MAX_VALUE / 2);
     long keptFromMs = in.readAtMost(Long.MAX_VALUE);
@@ -155,7 +203,7 @@ public record TopicPost(
     }
     in.expectEnd();
     return new TopicPost(
-        problem, knownId, topic, answeredAfterMs, watchedForMs, keptFromMs, ends, parts);
+        problem, knownId, topic, brokers, answeredAfterMs, watchedForMs, keptFromMs, ends, parts);
   }
 
   private static List<Message> readMessages(ByteReader in, LongConsumer memory) {

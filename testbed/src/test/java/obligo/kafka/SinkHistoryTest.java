@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import obligo.formats.Cursor;
 import obligo.formats.Json;
 import obligo.language.RuleSet;
@@ -21,6 +22,7 @@ import obligo.sources.Topic;
 import obligo.storage.state.ScratchMap;
 import obligo.testbed.sources.Broker;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -109,6 +111,27 @@ class SinkHistoryTest {
     assertThat(triggersIn(topic)).containsExactly("x", "y");
   }
 
+  @Test
+  void aCursorOutlastsTheMessagesOfItsTopicButNotItsDeletion() throws Exception {
+    WrittenTopic topic = create("emptied");
+    assertThat(goOn(topic, Cursor.notBegun(2))).isEmpty();
+    assertThat(goOn(topic, Cursor.notBegun(3))).contains(Cursor.notBegun(2));
+
+    broker.kill();
+    for (String lost : List.of("emptied.cursor-0", "emptied.history-0")) {
+      Files.move(folder.resolve("broker/data").resolve(lost), folder.resolve(lost));
+    }
+    broker.start();
+    assertThat(goOn(topic, Cursor.notBegun(4))).contains(Cursor.notBegun(3));
+    assertThat(goOn(topic, Cursor.notBegun(5))).contains(Cursor.notBegun(4));
+
+    broker.admin().deleteTopics(List.of("emptied.cursor")).all().get();
+    while (broker.admin().listTopics().names().get().contains("emptied.cursor")) {
+      Thread.sleep(20);
+    }
+    assertThat(goOn(topic, Cursor.notBegun(6))).isEmpty();
+  }
+
   private static String broken(int index, String id) {
     return "'version':1,'index':%d,'verdict':'broken','trigger':{'id':'%s'}".formatted(index, id);
   }
@@ -117,9 +140,9 @@ class SinkHistoryTest {
     var topic =
         new WrittenTopic(
             new Clients(new Topic(name, "k.properties"), folder), broker.admin(), name);
-    assertThat(NamesTopic.beside(topic)).isPresent();
-    broker.create(name, 1);
-    broker.create(SinkHistory.nameFor(name), 1);
+    var topics = new SinkTopics(topic);
+    assertThat(NamesTopic.among(topics)).isPresent();
+    var _ = topics.compacted(SinkHistory.nameFor(name));
     return topic;
   }
 
@@ -128,37 +151,59 @@ class SinkHistoryTest {
     try (var scratch = new ScratchMap(folder.resolve("scratch"));
         var producer = topic.clients().producer(List.of())) {
       producer.initTransactions();
-      Schema events = rules(1).schema();
-      Set<String> nodes = Set.of("t");
-      var history =
-          new SinkHistory(
-              topic,
-              start == Start.WITHOUT_NAMES ? Optional.empty() : NamesTopic.beside(topic),
-              new SinkHistory.Origin("lineage", "first", 1, nodes, nodes, List.of(), events),
-              new Instances(
-                  scratch,
-                  new ResealedEpochs(nodes, nodes, () -> ""),
-                  new RuleBases(SinkHistoryTest::rules, () -> 1),
-                  events),
-              producer);
+      SinkHistory history = history(topic, start, producer, scratch);
       if (start == Start.WITHOUT_A_CURSOR) {
         history.beginAgain();
       }
       Cursor ofTheBackup = Cursor.notBegun(1);
-      history.mark(topic.ends().getFirst() == 0 ? ofTheBackup : Cursor.notBegun(2));
+      var stamp = new CursorStamp(1, "id", Cursor.notBegun(topic.ends().getFirst() == 0 ? 1 : 2));
+      history.mark(stamp);
       if (start == Start.AFTER_A_RESTORE) {
         assertThat(history.rewind(ofTheBackup::equals)).contains(ofTheBackup);
       }
       producer.beginTransaction();
-      for (String each : verdicts) {
-        history.write(
-            "{'rule':'r','node':'t','epoch':4,%s}"
-                .formatted(each)
-                .replace('\'', '"')
-                .getBytes(UTF_8));
-      }
-      history.commit();
+      Stream.of(verdicts).map(SinkHistoryTest::line).forEach(history::write);
+      history.commit(stamp);
     }
+  }
+
+  /** Returns the cursor that it found. It writes a verdict, and then the given cursor. */
+  private Optional<Cursor> goOn(WrittenTopic topic, Cursor after) throws Exception {
+    try (var scratch = new ScratchMap(folder.resolve("scratch"));
+        var producer = topic.clients().producer(List.of())) {
+      var cursors = new CursorTopic(new SinkTopics(topic));
+      producer.initTransactions();
+      SinkHistory history = history(topic, Start.PLAIN, producer, scratch);
+      Optional<Cursor> found = cursors.read(history);
+      history.mark(cursors.stamp(found.orElse(Cursor.notBegun(1))));
+      producer.beginTransaction();
+      history.write(line(broken(0, "x")));
+      CursorStamp stamp = cursors.stamp(after);
+      cursors.send(stamp, producer);
+      history.commit(stamp);
+      return found;
+    }
+  }
+
+  private static byte[] line(String members) {
+    return "{'rule':'r','node':'t','epoch':4,%s}".formatted(members).replace('\'', '"').getBytes(UTF_8);
+  }
+
+  private static SinkHistory history(
+      WrittenTopic topic, Start start, Producer<byte[], byte[]> producer, ScratchMap scratch)
+      throws InterruptedException {
+    Schema events = rules(1).schema();
+    Set<String> nodes = Set.of("t");
+    return new SinkHistory(
+        topic,
+        start == Start.WITHOUT_NAMES ? Optional.empty() : NamesTopic.among(new SinkTopics(topic)),
+        new SinkHistory.Origin("lineage", "first", 1, nodes, nodes, List.of(), events),
+        new Instances(
+            scratch,
+            new ResealedEpochs(nodes, nodes, () -> ""),
+            new RuleBases(SinkHistoryTest::rules, () -> 1),
+            events),
+        producer);
   }
 
   /** Each version has a wider window. */

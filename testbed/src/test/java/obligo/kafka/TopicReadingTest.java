@@ -328,11 +328,11 @@ class TopicReadingTest {
     }
   }
 
-  private TopicReading reading(String topic) {
+  private TopicReading reading(String topic) throws InterruptedException {
     return reading(topic, bornMs);
   }
 
-  private TopicReading reading(String topic, long beginningMs) {
+  private TopicReading reading(String topic, long beginningMs) throws InterruptedException {
     return new TopicReading(
         clients(topic), source(topic), beginningMs, new BrokerWatch(clients(topic)));
   }
@@ -341,7 +341,7 @@ class TopicReadingTest {
     return new Clients(new Topic(topic, "k.properties"), folder);
   }
 
-  private static Source source(String topic) {
+  static Source source(String topic) {
     String sources =
         "{'sources': [{'from': 'kafka', 'at': 'a', 'topic': '%s', 'properties': 'k.properties', 'time': '/meta/ts', 'unit': 'ms', 'lateness': '1s'}]}"
             .formatted(topic)
@@ -350,12 +350,12 @@ class TopicReadingTest {
     return Sources.fromText(sources, rules).all().getFirst();
   }
 
-  private static Partition position(long offset, int leaderEpoch) {
+  static Partition position(long offset, int leaderEpoch) {
     return new Partition(offset, leaderEpoch, ReadMessages.unknownBefore(offset), false);
   }
 
   /** No message before the part is newer than those in it. */
-  private static Partition after(Part part) {
+  static Partition after(Part part) {
     ReadMessages read = ReadMessages.unknownBefore(0).and(part.messages());
     return new Partition(part.next(), part.leaderEpoch(), read, false);
   }
@@ -381,13 +381,12 @@ class TopicReadingTest {
   }
 
   /** The node stays at one position. */
-  private static TopicPost awaitPost(
+  static TopicPost awaitPost(
       TopicReading reading, Partition saved, Predicate<TopicPost> isAwaited)
       throws InterruptedException {
-    String id = reading.next(new TopicPosition(1, "", List.of()), "").topic().id();
-    var at = new TopicPosition(1, id, List.of(saved));
-    while (true) {
-      TopicPost post = reading.next(at, "");
+    for (String id = ""; ; ) {
+      TopicPost post = reading.next(new TopicPosition(1, id, List.of(saved)), "");
+      id = post.topic().id();
       if (isAwaited.test(post)) {
         return post;
       }

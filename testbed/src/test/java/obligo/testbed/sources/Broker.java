@@ -33,6 +33,9 @@ import org.apache.kafka.common.serialization.StringSerializer;
 public final class Broker implements AutoCloseable {
   public static final String PASSWORD = "opensesame";
 
+  /** Where the second broker finds the controller's name to lead. */
+  private static final String SECONDS_WAY = "127.0.0.2";
+
   /** It counts, since a port that was chosen looks free until the broker starts. */
   private static final AtomicInteger NEXT_PORT =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(2000));
@@ -40,32 +43,58 @@ public final class Broker implements AutoCloseable {
   private final Path folder;
   private final int plainPort = freePort();
   private final int securePort = freePort();
+  private final String clusterId;
+  private final int controllerPort;
   private final Admin admin;
   private Process process;
 
+  /** It is its own controller. */
   public Broker(Path parent) throws IOException, InterruptedException {
-    folder = Files.createDirectories(parent.resolve("broker"));
-    run(
-        tool("keytool"),
-        "-genkeypair -keyalg EC -alias b -dname CN=b -ext san=ip:127.0.0.1 -keystore keys.p12 -storepass "
-            + PASSWORD);
-    Files.writeString(folder.resolve("server.properties"), settings(freePort()));
-    run(
-        java(),
-        "kafka.tools.StorageTool format -c server.properties --cluster-id=" + Uuid.randomUuid());
-    process = spawn(java(), "kafka.Kafka server.properties");
-    admin = Admin.create(client(Map.of()));
+    this(parent.resolve("broker"), 1, Uuid.randomUuid().toString(), freePort());
   }
 
-  private String settings(int controllerPort) {
+  /** A link to its controller, for a {@link #second} broker. */
+  public Link link() throws IOException {
+    return new Link(SECONDS_WAY, controllerPort);
+  }
+
+  /** Starts the broker 2 of the same cluster, which reaches the controller only by its link. */
+  public Broker second() throws IOException, InterruptedException {
+    return new Broker(folder.resolveSibling("second"), 2, clusterId, controllerPort);
+  }
+
+  private Broker(Path home, int id, String clusterId, int controllerPort)
+      throws IOException, InterruptedException {
+    this.clusterId = clusterId;
+    this.controllerPort = controllerPort;
+    folder = Files.createDirectories(home);
+    if (id == 1) {
+      run(
+          tool("keytool"),
+          "-genkeypair -keyalg EC -alias b -dname CN=b -ext san=ip:127.0.0.1 -keystore keys.p12 -storepass "
+              + PASSWORD);
+    } else {
+      Files.copy(folder.resolveSibling("broker/keys.p12"), folder.resolve("keys.p12"));
+    }
+    Files.writeString(
+        folder.resolve("hosts"), (id == 1 ? "127.0.0.1" : SECONDS_WAY) + " controller\n127.0.0.1 localhost\n");
+    Files.writeString(folder.resolve("server.properties"), settings(id));
+    run(
+        java(),
+        "kafka.tools.StorageTool format -c server.properties --cluster-id=" + clusterId);
+    process = spawn(java(), "kafka.Kafka server.properties");
+    admin = newAdmin();
+  }
+
+  private String settings(int id) {
     return """
-        process.roles=broker,controller
-        node.id=1
-        controller.quorum.voters=1@127.0.0.1:%3$d
+        process.roles=%5$s
+        node.id=%6$d
+        controller.quorum.voters=1@controller:%3$d
         controller.listener.names=CONTROLLER
         listener.security.protocol.map=PLAINTEXT:PLAINTEXT,SASL_SSL:SASL_SSL,CONTROLLER:PLAINTEXT
-        listeners=PLAINTEXT://127.0.0.1:%1$d,SASL_SSL://127.0.0.1:%2$d,CONTROLLER://127.0.0.1:%3$d
-        advertised.listeners=PLAINTEXT://127.0.0.1:%1$d,SASL_SSL://127.0.0.1:%2$d
+        listeners=PLAINTEXT://127.0.0.1:%1$d,SASL_SSL://127.0.0.1:%2$d%7$s
+        advertised.listeners=PLAINTEXT://127.0.0.1:%1$d,SASL_SSL://127.0.0.1:%2$d%8$s
         ssl.keystore.location=keys.p12
         ssl.keystore.password=%4$s
         sasl.enabled.mechanisms=PLAIN
@@ -81,7 +110,15 @@ public final class Broker implements AutoCloseable {
         transaction.state.log.min.isr=1
         transaction.state.log.num.partitions=1
         """
-        .formatted(plainPort, securePort, controllerPort, PASSWORD);
+        .formatted(
+            plainPort,
+            securePort,
+            controllerPort,
+            PASSWORD,
+            id == 1 ? "broker,controller" : "broker",
+            id,
+            id == 1 ? ",CONTROLLER://127.0.0.1:" + controllerPort : "",
+ id == 1 ? ",CONTROLLER://controller:" + controllerPort : "");
   }
 
   /** The text of a file for {@code sources.json} to name. */
@@ -99,6 +136,11 @@ public final class Broker implements AutoCloseable {
 
   public Admin admin() {
     return admin;
+  }
+
+  /** One that knows only what this broker says now. */
+  public Admin newAdmin() {
+    return Admin.create(client(Map.of()));
   }
 
   public void create(String topic, int partitions) throws ExecutionException, InterruptedException {
@@ -172,6 +214,7 @@ public final class Broker implements AutoCloseable {
     return List.of(
         tool("java").getFirst(),
         "-Xmx512m",
+        "-Djdk.net.hosts.file=hosts",
         "-XX:+UseSerialGC",
         "-XX:TieredStopAtLevel=" + Integer.getInteger("broker.tier", 1),
         "-cp",

@@ -1,0 +1,108 @@
+package obligo.kafka;
+
+import static obligo.kafka.Clients.await;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ApiException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a sink's topics, so that those beside its verdicts have at least as many copies as these.
+ * The brokers' own default is one.
+ */
+final class SinkTopics {
+  private static final Logger LOG = LoggerFactory.getLogger(SinkTopics.class);
+  private static final int USUAL_COPIES = 3;
+
+  /**
+   * One of them.
+   *
+   * @param id changes only if it is deleted, and not if it loses its messages
+   * @param isNew whether it has just been made
+   */
+  record Made(WrittenTopic topic, String id, boolean isNew) {}
+
+  private final WrittenTopic verdicts;
+  private final Admin admin;
+  private final int usualCopies;
+
+  /** The brokers that have the first partition of the verdicts. */
+  private final List<Integer> holders;
+
+  SinkTopics(WrittenTopic verdicts) throws InterruptedException {
+    this.verdicts = verdicts;
+    admin = verdicts.admin();
+    usualCopies = Math.min(USUAL_COPIES, await(admin.describeCluster().nodes()).size());
+    Optional<TopicDescription> found = find(verdicts.name());
+    if (found.isEmpty()) {
+      var topic = new NewTopic(verdicts.name(), Optional.empty(), Optional.of((short) usualCopies));
+      await(admin.createTopics(List.of(topic)).all());
+    }
+    holders = found.map(SinkTopics::holdersOf).orElse(List.of());
+  }
+
+  WrittenTopic verdicts() {
+    return verdicts;
+  }
+
+  Made compacted(String name) throws InterruptedException {
+    return provide(name, Map.of("cleanup.policy", "compact", "segment.bytes", "16777216"));
+  }
+
+  /** Makes it with one partition if it is missing, and gives it more copies if it has too few. */
+  Made provide(String name, Map<String, String> settings) throws InterruptedException {
+    var topic = new WrittenTopic(verdicts.clients(), admin, name);
+    Optional<TopicDescription> found = find(name);
+    if (found.isPresent()) {
+      addCopies(name, holdersOf(found.get()));
+      return new Made(topic, found.get().topicId().toString(), false);
+    }
+    short copies = (short) Math.max(usualCopies, holders.size());
+    var wanted = new NewTopic(name, 1, copies).configs(settings);
+    return new Made(topic, await(admin.createTopics(List.of(wanted)).topicId(name)).toString(), true);
+  }
+
+  private void addCopies(String name, List<Integer> present) throws InterruptedException {
+    if (present.size() >= holders.size()) {
+      return;
+    }
+    List<Integer> wanted =
+        Stream.concat(present.stream(), holders.stream()).distinct().limit(holders.size()).toList();
+    var change = Optional.of(new NewPartitionReassignment(wanted));
+    try {
+      await(admin.alterPartitionReassignments(Map.of(new TopicPartition(name, 0), change)).all());
+      LOG.info("{} had too few copies, and now gets one at each of the brokers {}", name, wanted);
+    } catch (ApiException refusal) {
+      LOG.warn(
+          "{} has fewer copies than {}, so the sink stops while the brokers {} are away. Reassign it to {}, which the sink could not do: {}",
+          name,
+          verdicts.name(),
+          present,
+          wanted,
+          refusal.getMessage());
+    }
+  }
+
+  private Optional<TopicDescription> find(String name) throws InterruptedException {
+    if (!await(admin.listTopics().names()).contains(name)) {
+      return Optional.empty();
+    }
+    var described = await(admin.describeTopics(List.of(name)).allTopicNames());
+    return Optional.of(Objects.requireNonNull(described.get(name)));
+  }
+
+  private static List<Integer> holdersOf(TopicDescription topic) {
+    return topic.partitions().getFirst().replicas().stream().map(Node::id).toList();
+  }
+}
