@@ -20,6 +20,7 @@ final class PartitionBuffer {
   private long next;
   private int leaderEpoch;
   private long bytes;
+  private long lastTakenBytes;
   private boolean hasLossAhead;
 
   PartitionBuffer(int partition, long offset, int leaderEpoch) {
@@ -33,9 +34,14 @@ final class PartitionBuffer {
     return bytes;
   }
 
+  /** So a busy partition soon gets more room than the others, whose pace it sets. */
+  long shareOfAtLeast(long leastBytes) {
+    return Math.max(leastBytes, 2 * lastTakenBytes);
+  }
+
   /** To fetch at a loss only fails, and is of no use until all before it is saved. */
-  boolean takesMore(long mostBytes) {
-    return bytes < mostBytes && !(hasLossAhead && hasNews());
+  boolean takesMore(long share) {
+    return bytes < shareOfAtLeast(share) && !(hasLossAhead && hasNews());
   }
 
   void noteLossAhead() {
@@ -64,9 +70,11 @@ final class PartitionBuffer {
     if (saved < from || saved > next) {
       return false;
     }
+    long before = bytes;
     while (!messages.isEmpty() && messages.getFirst().offset() < saved) {
       bytes -= bytesOf(messages.removeFirst());
     }
+    lastTakenBytes = before - bytes;
     from = saved;
     return true;
   }

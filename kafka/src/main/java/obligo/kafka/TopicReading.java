@@ -3,14 +3,15 @@ package obligo.kafka;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import obligo.sources.ReadMessages;
 import obligo.sources.Source;
@@ -35,7 +36,7 @@ final class TopicReading implements AutoCloseable {
   private static final long BUFFER_BYTES = 8 << 20;
 
   private static final long LEAST_BYTES_OF_ALL_BUFFERS = 32 << 20;
-  private static final long LEAST_BYTES_OF_A_PART = 64 << 10;
+  private static final long USUAL_BYTES_OF_A_SHARE = 64 << 10;
   private static final int MOST_SHARES_IN_A_BUFFER = 3;
   private static final int POSTS_OF_A_REHEARSAL = 10;
   private static final Duration POLL = Duration.ofMillis(50);
@@ -76,7 +77,6 @@ final class TopicReading implements AutoCloseable {
   private boolean isCompacted;
   private long postedNanos = System.nanoTime();
   private long offeredAllNanos = System.nanoTime();
-  private int turn;
   private boolean isSpent;
 
   TopicReading(Clients anywhere, Source source, long beginningMs, BrokerWatch watch)
@@ -161,7 +161,7 @@ final class TopicReading implements AutoCloseable {
             .map(
                 end ->
                     new TopicPosition.Partition(
-                        end, TopicPost.NO_LEADER_EPOCH, ReadMessages.unknownBefore(end), false))
+                        end, TopicPost.NO_LEADER_EPOCH, ReadMessages.unknownBefore(end), false, 0))
             .toList();
     for (int post = 0; post < POSTS_OF_A_REHEARSAL; post++) {
       var _ = next(new TopicPosition(0, id, ends), "").toBytes();
@@ -169,12 +169,12 @@ final class TopicReading implements AutoCloseable {
   }
 
   private Fetched fetch(TopicPosition saved) throws InterruptedException {
-    makeRoom(saved);
     follow(saved);
     boolean offersAll = System.nanoTime() - offeredAllNanos > OFFER_AGAIN_NANOS;
     offeredAllNanos = offersAll ? System.nanoTime() : offeredAllNanos;
     List<Integer> wanted = new ArrayList<>(buffers.keySet());
     wanted.removeIf(number -> saved.partitions().get(number).waits() && !offersAll);
+    wanted.sort(slowestFirst(saved));
     if (!hasMuch(wanted)) {
       TimeUnit.NANOSECONDS.sleep(postedNanos + LINGER_NANOS - System.nanoTime());
     }
@@ -190,7 +190,7 @@ final class TopicReading implements AutoCloseable {
       throws InterruptedException {
     List<Part> losses = setBack(saved, ends);
     try {
-      poll(wanted);
+      poll(makeRoom(saved, wanted, ends));
     } catch (OffsetOutOfRangeException gone) {
       losses = losses.isEmpty() ? losses(gone, saved) : losses;
     }
@@ -277,20 +277,44 @@ final class TopicReading implements AutoCloseable {
         .sum();
   }
 
-  /** Partitions that wait must not keep out the messages that they wait for. */
-  private void makeRoom(TopicPosition saved) {
-    List<Integer> waiting =
-        buffers.keySet().stream().filter(number -> saved.partitions().get(number).waits()).toList();
-    if (bufferedBytes(waiting) > mostBytes() - POST_BYTES) {
-      buffers.clear();
-      consumer.unsubscribe();
+  private static Comparator<Integer> slowestFirst(TopicPosition saved) {
+    return Comparator.comparing((Integer number) -> saved.partitions().get(number).waits())
+        .thenComparingLong(number -> saved.partitions().get(number).reachedMs());
+  }
+
+  /**
+   * Partitions that are ahead must not keep out the messages that they wait for. Returns those to
+   * fetch for.
+   */
+  private List<Integer> makeRoom(
+      TopicPosition saved, List<Integer> wanted, Map<Integer, ListOffsetsResultInfo> ends) {
+    Optional<Integer> slowest =
+        wanted.stream().filter(it -> buffer(it).hasNews() || !isFetched(it, ends)).findFirst();
+    long excess = bufferedBytes(buffers.keySet()) - mostBytes();
+    if (excess < 0 || slowest.filter(it -> !buffer(it).hasNews()).isEmpty()) {
+      return wanted;
     }
+    for (int number : buffers.keySet().stream().sorted(slowestFirst(saved).reversed()).toList()) {
+      if (excess + POST_BYTES > 0 && buffer(number).bytes() > 0) {
+        excess -= buffer(number).bytes();
+        seek(number, saved.partitions().get(number));
+      }
+    }
+    return List.of(slowest.orElseThrow());
+  }
+
+  private boolean isFetched(int partition, Map<Integer, ListOffsetsResultInfo> ends) {
+    return buffer(partition).position().offset() >= endOf(partition, ends);
+  }
+
+  private static long endOf(int partition, Map<Integer, ListOffsetsResultInfo> ends) {
+    return Objects.requireNonNull(ends.get(partition)).offset();
   }
 
   /** Of all buffers together, since each may exceed its share by a large message. */
   private long mostBytes() {
     long ofTheirShares =
-        POST_BYTES + MOST_SHARES_IN_A_BUFFER * LEAST_BYTES_OF_A_PART * buffers.size();
+        POST_BYTES + MOST_SHARES_IN_A_BUFFER * USUAL_BYTES_OF_A_SHARE * buffers.size();
     return Math.max(
         LEAST_BYTES_OF_ALL_BUFFERS, Math.min(ofTheirShares, Runtime.getRuntime().maxMemory() / 8));
   }
@@ -306,17 +330,24 @@ final class TopicReading implements AutoCloseable {
       if (buffer == null || !buffer.dropBefore(at.offset())) {
         // The node may have looked ahead, and passed over a loss that it has yet to save.
         isChecked = false;
-        buffers.put(number, new PartitionBuffer(number, at.offset(), at.leaderEpoch()));
-        consumer.seek(new TopicPartition(topic, number), buffer(number).position());
+        seek(number, at);
       }
     }
+  }
+
+  private void seek(int partition, TopicPosition.Partition at) {
+    buffers.put(partition, new PartitionBuffer(partition, at.offset(), at.leaderEpoch()));
+    consumer.seek(new TopicPartition(topic, partition), buffer(partition).position());
   }
 
   /** What is fetched for a partition stays packed in the consumer while that is paused. */
   private void poll(List<Integer> wanted) {
     Duration wait =
         wanted.stream().anyMatch(number -> buffer(number).hasNews()) ? Duration.ZERO : POLL;
-    long share = Math.max(LEAST_BYTES_OF_A_PART, BUFFER_BYTES / buffers.size());
+    long share =
+        Math.min(
+            Math.max(USUAL_BYTES_OF_A_SHARE, BUFFER_BYTES / buffers.size()),
+            mostBytes() / MOST_SHARES_IN_A_BUFFER / buffers.size());
     Collection<TopicPartition> grown =
         wanted.stream().map(number -> new TopicPartition(topic, number)).toList();
     consumer.pause(consumer.assignment());
@@ -340,7 +371,7 @@ final class TopicReading implements AutoCloseable {
       long share) {
     PartitionBuffer buffer = buffer(partition.partition());
     for (ConsumerRecord<byte[], byte[]> it : messages) {
-      if (buffer.bytes() > MOST_SHARES_IN_A_BUFFER * share) {
+      if (buffer.bytes() > Math.max(MOST_SHARES_IN_A_BUFFER * share, buffer.shareOfAtLeast(0))) {
         consumer.seek(partition, buffer.position());
         return;
       }
@@ -360,39 +391,28 @@ final class TopicReading implements AutoCloseable {
   }
 
   /**
-   * An empty part short of its partition's end has the node wait for the rest. So there is none
-   * while the rest can be fetched only once the node has taken other messages.
+   * The node waits for a partition that has more to read and no part, so the room is shared among
+   * all. Where large messages leave none for some, the slowest come first.
    */
   private List<Part> partsOf(
       TopicPosition saved, List<Integer> wanted, Map<Integer, ListOffsetsResultInfo> ends) {
     long endedAtMs = cutsIdle ? saved.nowMs() : 0;
-    boolean canFetch = bufferedBytes(buffers.keySet()) < mostBytes();
-    boolean hasNews = wanted.stream().anyMatch(number -> buffer(number).hasNews());
-    wanted.removeIf(
-        number -> {
-          boolean isOfUseEmpty =
-              buffer(number).position().offset() < Objects.requireNonNull(ends.get(number)).offset()
-                  ? hasNews && canFetch && !saved.partitions().get(number).waits()
-                  : cutsIdle;
-          return !isOfUseEmpty && !buffer(number).hasNews();
-        });
-    Collections.rotate(wanted, turn++);
-    long share = Math.max(LEAST_BYTES_OF_A_PART, POST_BYTES / Math.max(1, wanted.size()));
+    wanted.removeIf(it -> !buffer(it).hasNews() && !(cutsIdle && isFetched(it, ends)));
+    long least = POST_BYTES / 2 / Math.max(1, wanted.size());
+    ToLongFunction<Integer> demand =
+        it -> Math.min(buffer(it).bytes(), buffer(it).shareOfAtLeast(least));
+    long allDemands = Math.max(POST_BYTES, wanted.stream().mapToLong(demand).sum());
     long room = POST_BYTES;
-    wanted.sort(Comparator.comparing(number -> buffer(number).bytes() > share));
     List<Part> parts = new ArrayList<>();
-    for (int i = 0; i < wanted.size() && room > 0; i++) {
-      int number = wanted.get(i);
-      long most = Math.max(LEAST_BYTES_OF_A_PART, room / (wanted.size() - i));
-      Part part =
-          buffer(number).part(most, Objects.requireNonNull(ends.get(number)).offset(), endedAtMs);
+    for (int number : wanted) {
+      long most = demand.applyAsLong(number) * POST_BYTES / allDemands;
+      Part part = buffer(number).part(most, endOf(number, ends), endedAtMs);
       long bytes = part.messages().stream().mapToLong(PartitionBuffer::bytesOf).sum();
-      if (bytes > POST_BYTES) {
-        // Beside others, one large message could make a post that the node refuses.
-        return List.of(part);
+      // Beside others, one large message could make a post that the node refuses.
+      if (bytes == 0 || bytes <= room || room == POST_BYTES) {
+        parts.add(part);
+        room -= bytes;
       }
-      parts.add(part);
-      room -= bytes;
     }
     return parts;
   }

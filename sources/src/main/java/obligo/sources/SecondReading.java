@@ -54,6 +54,11 @@ final class SecondReading {
     return Optional.of(record).filter(_ -> !holdsUp(partition));
   }
 
+  /** One that is {@linkplain #holdsUp held up} waits for the others to come so far. */
+  long readUntilMs() {
+    return readUntilMs;
+  }
+
   boolean holdsUp(String partition) {
     return withALateOne.contains(partition)
         && !withALateOne.containsAll(frontiers.before(readUntilMs));

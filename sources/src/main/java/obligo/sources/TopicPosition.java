@@ -17,6 +17,7 @@ public record TopicPosition(long nowMs, String id, List<Partition> partitions) {
    * @param leaderEpoch by which Kafka can tell whether it still has what lay before that offset
    * @param read by which the reader can tell, if Kafka cannot
    * @param waits whether its next message would not be taken now
+   * @param reachedMs its greatest time so far. The others may have to wait for the least
    */
-  public record Partition(long offset, int leaderEpoch, ReadMessages read, boolean waits) {}
+  public record Partition(long offset, int leaderEpoch, ReadMessages read, boolean waits, long reachedMs) {}
 }

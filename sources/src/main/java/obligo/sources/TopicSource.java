@@ -143,7 +143,8 @@ public final class TopicSource {
   }
 
   private void endOutages(List<Long> ends, boolean hasRoom) {
-    long horizonMs = horizonMs();
+    // Records with ids do not pass a partition that has halted.
+    long horizonMs = flaws.keySet().stream().mapToLong(this::greatestMs).reduce(horizonMs(), Math::min);
     outages
         .noteReading(
             ends,
@@ -187,10 +188,7 @@ public final class TopicSource {
     return !sealsLag();
   }
 
-  /**
-   * A partition with more to read is waited for where its part ends. One that has no part, or is
-   * stuck, lets the others come up to the horizon, since the reader may lack the room for both.
-   */
+  /** A partition with more to read is waited for where its part ends, or else where it stands. */
   private FirstCopies firstCopies(List<TopicRecords> parts, List<Long> ends) {
     Map<Integer, TopicRecords> current = new TreeMap<>();
     for (TopicRecords read : parts) {
@@ -200,14 +198,13 @@ public final class TopicSource {
         current.put(number, read);
       }
     }
-    long horizonMs = horizonMs();
     long seenUntilMs = Long.MAX_VALUE;
     for (int number = 0; number < Math.min(ends.size(), offsets.partitions()); number++) {
       TopicRecords read = current.get(number);
       long offset = offsets.of(number).offset();
-      long seenMs = horizonMs;
-      if (read != null && read.flaw().isEmpty()) {
-        offset = read.part().next();
+      long seenMs = second.holdsUp(Integer.toString(number)) ? second.readUntilMs() : 0;
+      if (read != null) {
+        offset = read.offsetAfter(read.records().size());
         seenMs = read.records().stream().mapToLong(SourceRecord::timeMs).max().orElse(0);
       }
       if (offset < ends.get(number)) {
@@ -268,7 +265,7 @@ public final class TopicSource {
           scan.isUnderWay() ? !scan.wants(number) : sealsLag || isHeldUp(number, horizonMs);
       partitions.add(
           new TopicPosition.Partition(
-              mark.offset(), mark.leaderEpoch(), mark.read(), isPaused || waits));
+              mark.offset(), mark.leaderEpoch(), mark.read(), isPaused || waits, greatestMs(number)));
     }
     return new TopicPosition(nowMs, offsets.id(), partitions);
   }

@@ -8,7 +8,6 @@ import static obligo.sources.TopicSourceTest.part;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import obligo.golden.KnownBug;
 import obligo.sources.TopicPost.Description;
 import obligo.sources.TopicPost.Part;
 import org.junit.jupiter.api.Test;
@@ -53,12 +52,23 @@ class TopicBacklogTest {
   }
 
   @Test
-  @KnownBug(value = "a-backlog-kept-the-repeat", fails = "1@8000")
   void aRepeatWaitsForAPartitionThatThePostHadNoRoomFor() {
     TestNode node = begun(TOPIC, 2);
     Part repeat = part(0, 0, List.of(sale(1, 8_000)));
     answer(node, List.of(1L, 1L), repeat);
     answer(node, List.of(1L, 1L), repeat, part(1, 0, List.of(sale(1, 1_000))));
+    assertThat(eventsInTheEnd(node)).containsExactly("1@1000");
+  }
+
+  @Test
+  void aRepeatWaitsForAPartitionThatHasHalted() {
+    TestNode node = begun(TOPIC, 2);
+    Part repeat = part(0, 0, List.of(sale(1, 8_000)));
+    List<Long> ends = List.of(1L, 2L);
+    answer(node, ends, repeat, part(1, 0, List.of("no JSON", sale(1, 1_000))));
+    answer(node, ends, repeat);
+    node.topic().skip(1, 0, false, node.clock());
+    answer(node, ends, repeat, part(1, 1, List.of(sale(1, 1_000))));
     assertThat(eventsInTheEnd(node)).containsExactly("1@1000");
   }
 

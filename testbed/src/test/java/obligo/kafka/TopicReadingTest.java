@@ -204,16 +204,16 @@ class TopicReadingTest {
       producer.send(new ProducerRecord<>("aborted", 0, bornMs, null, at(bornMs))).get();
       producer.commitTransaction();
     }
-    Part second = firstPart("aborted", new Partition(3, 0, first.read(), false));
+    Part second = firstPart("aborted", new Partition(3, 0, first.read(), false, 0));
     assertThat(second.messages()).map(TopicPost.Message::offset).containsExactly(3L);
 
     var another = new ReadMessages(3, 0, 0, bornMs);
-    assertThat(firstPart("aborted", new Partition(4, 0, another, false)))
+    assertThat(firstPart("aborted", new Partition(4, 0, another, false, 0)))
         .isEqualTo(Part.leap(0, 4, 4, true));
   }
 
   @Test
-  void aPartitionWhoseMessagesHaveYetToComeHasAnEmptyPart() throws Exception {
+  void aPartitionWhoseMessagesHaveYetToComeShowsThatByItsEnd() throws Exception {
     broker.create("uneven", 3);
     write("uneven", bornMs, 1, at(bornMs));
     try (var producer = broker.producer(Map.of("transactional.id", "open"));
@@ -226,7 +226,8 @@ class TopicReadingTest {
       while (post.parts().isEmpty()) {
         post = reading.next(new TopicPosition(1, post.topic().id(), saved), "");
       }
-      assertThat(post.parts()).map(Part::partition).containsExactlyInAnyOrder(0, 1);
+      assertThat(post.parts()).map(Part::partition).containsExactly(0);
+      assertThat(post.ends()).containsExactly(1L, 1L, 0L);
       producer.abortTransaction();
     }
   }
@@ -262,7 +263,7 @@ class TopicReadingTest {
     }
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     List<Partition> saved = new ArrayList<>(Collections.nCopies(all.size(), position(0, 0)));
-    var waiting = new Partition(0, 0, ReadMessages.unknownBefore(0), true);
+    var waiting = new Partition(0, 0, ReadMessages.unknownBefore(0), true, 0);
     try (TopicReading reading = reading("bulky")) {
       for (String id = ""; !saved.stream().allMatch(Partition::waits); ) {
         long allocated = threads.getCurrentThreadAllocatedBytes();
@@ -272,6 +273,49 @@ class TopicReadingTest {
         post.parts().stream()
             .filter(part -> !part.messages().isEmpty())
             .forEach(part -> saved.set(part.partition(), waiting));
+        id = post.topic().id();
+      }
+    }
+  }
+
+  @Test
+  void aPostHasRoomForEachOfManyPartitionsWithABacklog() throws Exception {
+    int partitions = 100;
+    broker.create("wide", partitions);
+    try (var producer = broker.producer(Map.of("max.in.flight.requests.per.connection", 1))) {
+      for (int i = 0; i < 100 * partitions; i++) {
+        var _ = producer.send(new ProducerRecord<>("wide", i % partitions, null, "x".repeat(1000)));
+      }
+    }
+    List<Partition> saved = Collections.nCopies(partitions, position(0, 0));
+    try (TopicReading reading = reading("wide")) {
+      TopicPost post = TopicPost.saying("");
+      while (post.parts().size() < partitions) {
+        post = reading.next(new TopicPosition(1, post.topic().id(), saved), "");
+      }
+      assertThat(post.toBytes()).hasSizeLessThan(3 << 20);
+    }
+  }
+
+  /** As with ids, the node takes only the slowest partition's message, and tells none to wait. */
+  @Test
+  void theSlowestPartitionGetsRoomThoughTheOthersHaveFilledIt() throws Exception {
+    int partitions = 12;
+    broker.create("merged", partitions);
+    List<Partition> saved = new ArrayList<>();
+    for (int number = 0; number < partitions; number++) {
+      write(new ProducerRecord<>("merged", number, bornMs, null, "x".repeat(5 << 20)), 1);
+      saved.add(new Partition(0, 0, ReadMessages.unknownBefore(0), false, partitions - number));
+    }
+    try (TopicReading reading = reading("merged")) {
+      String id = "";
+      for (int slowest = partitions - 1; slowest >= 0; ) {
+        TopicPost post = reading.next(new TopicPosition(1, id, saved), "");
+        assertThat(reading.bufferedBytes(IntStream.range(0, partitions).boxed().toList()))
+            .isLessThan(45 << 20);
+        if (!post.parts().isEmpty() && post.parts().getFirst().partition() == slowest) {
+          saved.set(slowest--, after(post.parts().getFirst()));
+        }
         id = post.topic().id();
       }
     }
@@ -351,13 +395,13 @@ class TopicReadingTest {
   }
 
   static Partition position(long offset, int leaderEpoch) {
-    return new Partition(offset, leaderEpoch, ReadMessages.unknownBefore(offset), false);
+    return new Partition(offset, leaderEpoch, ReadMessages.unknownBefore(offset), false, 0);
   }
 
   /** No message before the part is newer than those in it. */
   static Partition after(Part part) {
     ReadMessages read = ReadMessages.unknownBefore(0).and(part.messages());
-    return new Partition(part.next(), part.leaderEpoch(), read, false);
+    return new Partition(part.next(), part.leaderEpoch(), read, false, 0);
   }
 
   private Part firstPart(String topic, long offset, int leaderEpoch) throws InterruptedException {
