@@ -2,7 +2,9 @@ package obligo.kafka;
 
 import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
@@ -93,6 +95,9 @@ final class Instances {
   /** Each has a key with its trigger, and one more unless it was met. */
   private final ScratchMap versions;
 
+  /** By node, the last epoch that has any of them. */
+  private final Map<String, Long> lastEpochs = new HashMap<>();
+
   private final EqualTriggers equalTriggers;
   private final ResealedEpochs resealed;
   private final RuleBases bases;
@@ -170,6 +175,9 @@ final class Instances {
 
   /** Returns whether it is new. */
   boolean add(Instance instance) {
+    if (instance.node != null) {
+      lastEpochs.merge(instance.node, instance.epoch, Math::max);
+    }
     boolean isNew =
         versions.add(instance.keyWithTrigger(instance.digest), instance.versionOrZero());
     if (isNew && instance.digest != NO_TRIGGER) {
@@ -190,6 +198,7 @@ final class Instances {
 
   void clear() {
     versions.close();
+    lastEpochs.clear();
   }
 
   EqualTriggers equalTriggers() {
@@ -218,6 +227,17 @@ final class Instances {
       return !mayHaveMoved(verdict);
     }
     return hadTheOtherKind(instance, verdict);
+  }
+
+  /** For a verdict that it cannot find: whether its event may have had one under another name. */
+  boolean mayHaveThatOf(byte[] line) {
+    if (lastEpochs.isEmpty()) {
+      return false;
+    }
+    JsonNode verdict = READER.readTree(line);
+    long lastEpoch = lastEpochs.getOrDefault(verdict.path("node").asString(""), Long.MIN_VALUE);
+    return verdict.required("epoch").asLong() <= lastEpoch
+        && (isReadAgain(verdict) || mayHaveMoved(verdict));
   }
 
   /**

@@ -40,6 +40,9 @@ import tools.jackson.databind.json.JsonMapper;
  * mark has a {@link CursorStamp}.
  */
 final class SinkHistory {
+  /** The header of a verdict whose event the topic may have had another for. */
+  static final String MAY_REPEAT = "obligo.may-repeat";
+
   private static final String MARK = " mark ";
   private static final String WRITTEN = " written ";
   private static final String PAIRED = " paired ";
@@ -166,6 +169,9 @@ final class SinkHistory {
     if (!written.hasThatOf(verdict)) {
       sendHeld();
       held = new ProducerRecord<>(verdicts.name(), verdict);
+      if (written.mayHaveThatOf(verdict)) {
+        held.headers().add(MAY_REPEAT, "true".getBytes(UTF_8));
+      }
       names.ifPresent(_ -> unnamed.addAll(written.namesOfLogged(verdict)));
     }
     if (unnamed.size() + written.equalTriggers().unsaved().size() >= INSTANCES_IN_A_MESSAGE) {

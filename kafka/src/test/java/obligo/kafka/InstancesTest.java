@@ -202,6 +202,13 @@ class InstancesTest {
     assertThat(written.hasThatOf(line(5, "0 undecided x"))).isTrue();
   }
 
+  @ParameterizedTest(name = "at {0} in epoch {1}: {2}")
+  @CsvSource({"a, 4, false", "a, 5, true", "a, 7, false", "t, 2, true", "t, 7, false"})
+  void aVerdictMayRepeatOnlyWhereASourceHasJudgedItsEpochAgain(String node, long epoch, boolean may) {
+    written.add(Instances.Instance.of(line(node, 1, 6, "1 met")));
+    assertThat(written.mayHaveThatOf(line(node, 1, epoch, "0 undecided x"))).isEqualTo(may);
+  }
+
   @ParameterizedTest(name = "in epoch {0}")
   @ValueSource(longs = {4, 5})
   void oneVerdictDoesNotStandForTwoEqualEvents(long epoch) {

@@ -22,6 +22,7 @@ import obligo.sources.Topic;
 import obligo.storage.state.ScratchMap;
 import obligo.testbed.sources.Broker;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
@@ -89,6 +90,19 @@ class SinkHistoryTest {
     assertThat(triggersIn(topic)).containsExactly("x");
     run(topic, Start.PLAIN, broken(1, "x"));
     assertThat(triggersIn(topic)).containsExactly("x", "x");
+  }
+
+  @Test
+  void aVerdictWhoseEventMayHaveBeenMetAtAnotherIndexSaysSo() throws Exception {
+    WrittenTopic topic = create("marked");
+    run(topic, Start.PLAIN, "'version':1,'index':1,'verdict':'met'");
+    assertThat(topic.lastMessages()).singleElement().matches(it -> !mayRepeat(it));
+    run(topic, Start.AFTER_A_RESTORE, broken(0, "x"));
+    assertThat(topic.lastMessages()).singleElement().matches(SinkHistoryTest::mayRepeat);
+  }
+
+  private static boolean mayRepeat(ConsumerRecord<byte[], byte[]> message) {
+    return message.headers().lastHeader(SinkHistory.MAY_REPEAT) != null;
   }
 
   @Test
