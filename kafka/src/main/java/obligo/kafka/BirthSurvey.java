@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import obligo.formats.DurableFiles;
@@ -36,7 +35,7 @@ public final class BirthSurvey {
             .reduce(nowMs, Math::min);
     Map<String, List<Long>> byTopicId = new TreeMap<>();
     for (Source source : withTopics) {
-      var clients = new Clients(Objects.requireNonNull(source.kafka()).topic(), folder);
+      var clients = new Clients(source.requireKafka().topic(), folder);
       try (var facts = new TopicFacts(clients)) {
         TopicPost.Description topic = facts.describe().topic();
         List<Integer> all = IntStream.range(0, topic.partitions()).boxed().toList();

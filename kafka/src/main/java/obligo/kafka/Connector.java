@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -85,7 +84,7 @@ public final class Connector {
       Source source = sources.at(node).orElseThrow();
       Endpoints any = endpoints(duties.tokenOf(node));
       var leader = new LocalLeader(any, localSeatsOf(node), "/v1/nodes/" + name + "/topic");
-      var clients = new Clients(Objects.requireNonNull(source.kafka()).topic(), folder);
+      var clients = new Clients(source.requireKafka().topic(), folder);
       BrokerWatch watch = watches.computeIfAbsent(clients, BrokerWatch::new);
       threads.add(
           new Thread(new TopicReader(name, source, beginningMs(source), watch, leader), name));

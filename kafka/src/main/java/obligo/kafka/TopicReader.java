@@ -66,9 +66,9 @@ final class TopicReader implements Runnable {
   }
 
   /** Other failures, such as a wrong password, say nothing of how producers fare. */
-  private static Trouble troubleOf(RuntimeException failure) {
+  private Trouble troubleOf(RuntimeException failure) {
     return switch (failure) {
-      case TimeoutException _ -> Trouble.SILENCE;
+      case TimeoutException _ when watch.watchedForMs() == 0 -> Trouble.SILENCE;
       case TrustedBrokers.Deposed _ -> Trouble.DEPOSED_LEADER;
       default -> Trouble.NONE;
     };

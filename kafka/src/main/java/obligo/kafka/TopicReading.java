@@ -83,7 +83,7 @@ final class TopicReading implements AutoCloseable {
       throws InterruptedException {
     this.watch = watch;
     topic = anywhere.topic().name();
-    cutsIdle = Objects.requireNonNull(source.kafka()).cutsIdle();
+    cutsIdle = source.requireKafka().cutsIdle();
     facts = new TopicFacts(anywhere);
     clients = facts.clients();
     try {

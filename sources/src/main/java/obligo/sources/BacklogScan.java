@@ -83,7 +83,7 @@ final class BacklogScan {
     noteStragglers(read, cursor);
     ReadMessages before = cursor.mark.read();
     before = part.followsLoss() ? before.afterALeapTo(read.offsetAfter(0)) : before;
-    cursor.mark = new Mark(part.next(), false, part.leaderEpoch(), before.and(part.messages()));
+    cursor.mark = new Mark(part.next(), false, part.leaderEpoch(), before.and(part.messages()), Rhythm.NONE);
     if (part.next() >= goal) {
       goals.remove(part.partition());
     }

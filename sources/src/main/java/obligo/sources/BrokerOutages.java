@@ -114,6 +114,10 @@ final class BrokerOutages {
     lastSeenMs = nowMs;
   }
 
+  long lastSeenMs() {
+    return lastSeenMs;
+  }
+
   boolean isAnyAwaited() {
     return awaited.stream().anyMatch(it -> it.endsAtServedMs > servedMs);
   }

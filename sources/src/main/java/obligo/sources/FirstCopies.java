@@ -42,12 +42,12 @@ final class FirstCopies {
     }
   }
 
-  boolean mustWait(SourceRecord record, int partition) {
+  boolean mustWait(SourceRecord record, long credibleMs, int partition) {
     if (record.id() == null) {
       return false;
     }
     Copy first = firsts.get(record.id());
-    return record.timeMs() > seenUntilMs
+    return credibleMs > seenUntilMs
         || (first != null
             && first.partition != partition
             && first.timeMs < record.timeMs()

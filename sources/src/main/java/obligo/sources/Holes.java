@@ -6,43 +6,23 @@ import java.util.Map;
 
 /**
  * Notices when a writer's times leap from one post to the next by far more than they usually do.
- * Posts in between may be on their way, so the hole is waited for. If the writer was <b>steady</b>
- * they may have been dropped, so what stays empty ends as a gap. A writer that posts seldom, or in
- * short bursts, or sends history, is never steady.
+ * Posts in between may be on their way, so the hole is waited for. If the writer's {@link Rhythm}
+ * was steady they may have been dropped, so what stays empty ends as a gap.
  */
 final class Holes {
   private static final int MOST_WRITERS = 1000;
   private static final int POSTS_TO_KNOW_A_WRITER = 5;
-  private static final int POSTS_OF_A_STEADY_RUN = 10;
-  private static final long STEADY_AFTER_MS = 10_000;
 
-  /** A post is no backlog if it is within the lateness and this of the clock. */
-  private static final long MOST_DELAY_MS = 5000;
-
-  private static final long LEAST_SLACK_MS = 1000;
-  private static final int PAUSES_OF_SLACK = 3;
-  private static final int PAUSES_OF_A_GAP = 10;
-
-  /** The longest pause is forgotten by one part in so many with each post. */
-  private static final int MEMORY = 64;
-
-  private static final class Rhythm {
-    long reachedMs;
-    long pauseMs;
+  private static final class Writer {
+    Rhythm rhythm = Rhythm.NONE;
     long posts;
-    long runFromMs;
-    long postsOfRun;
 
     /** Until then its backlog may come in any order, and each further leap is a hole too. */
     long doubtedUntilMs;
-
-    boolean isSteady() {
-      return postsOfRun >= POSTS_OF_A_STEADY_RUN && reachedMs - runFromMs >= STEADY_AFTER_MS;
-    }
   }
 
   private final SourceState state;
-  private final Map<String, Rhythm> rhythms = new HashMap<>();
+  private final Map<String, Writer> writers = new HashMap<>();
 
   Holes(SourceState state) {
     this.state = state;
@@ -51,20 +31,20 @@ final class Holes {
   /** An earlier leader knew this writer, which had come so far. */
   void inherit(String writer, long reachedMs) {
     if (reachedMs > 0) {
-      var rhythm = new Rhythm();
-      rhythm.reachedMs = reachedMs;
-      rhythm.posts = POSTS_TO_KNOW_A_WRITER;
-      rhythms.put(writer, rhythm);
+      var known = new Writer();
+      known.rhythm = Rhythm.NONE.afterAStepTo(reachedMs, false);
+      known.posts = POSTS_TO_KNOW_A_WRITER;
+      writers.put(writer, known);
     }
   }
 
   /** Writers may have stood still for the source, so their next leaps prove no loss. */
   void endAllRuns() {
-    rhythms.values().forEach(rhythm -> rhythm.postsOfRun = 0);
+    writers.values().forEach(it -> it.rhythm = it.rhythm.withoutItsRun());
   }
 
   void forget(String writer) {
-    rhythms.remove(writer);
+    writers.remove(writer);
   }
 
   /**
@@ -75,13 +55,14 @@ final class Holes {
    * @param clockMs the writers' present time
    */
   void posted(String writer, long[] timesMs, long untilMs, long clockMs, long nowMs) {
-    if (rhythms.size() >= MOST_WRITERS && !rhythms.containsKey(writer)) {
-      rhythms.values().removeIf(it -> it.reachedMs < state.sealedUntilMs() && !it.isSteady());
-      if (rhythms.size() >= MOST_WRITERS) {
+    if (writers.size() >= MOST_WRITERS && !writers.containsKey(writer)) {
+      writers.values().removeIf(it -> it.rhythm.reachedMs() < state.sealedUntilMs() && !it.rhythm.isSteady());
+      if (writers.size() >= MOST_WRITERS) {
         return;
       }
     }
-    Rhythm rhythm = rhythms.computeIfAbsent(writer, _ -> new Rhythm());
+    Writer known = writers.computeIfAbsent(writer, _ -> new Writer());
+    long reachedMs = known.rhythm.reachedMs();
     long latenessMs = state.lateness.ms();
     long newestMs = 0;
     if (timesMs.length > 0) {
@@ -94,42 +75,37 @@ final class Holes {
       }
       long lastMs = timesMs[timesMs.length - 1];
       // A time that the rest of its own post stays far behind is a stray, and fills nothing.
-      boolean hasAStray = lastMs < newestMs - latenessMs && lastMs > rhythm.reachedMs;
+      boolean hasAStray = lastMs < newestMs - latenessMs && lastMs > reachedMs;
       if (state.doubts.fill(writer, oldestMs, hasAStray ? lastMs : newestMs, nowMs)) {
-        doubt(rhythm, nowMs);
+        doubt(known, nowMs);
       }
-      if (untilMs == 0 && rhythm.reachedMs > 0) {
-        pauseMs = Math.max(pauseMs, leap(writer, rhythm, rhythm.reachedMs, oldestMs, nowMs));
+      if (untilMs == 0 && reachedMs > 0) {
+        pauseMs = Math.max(pauseMs, leap(writer, known, reachedMs, oldestMs, nowMs));
         if (hasAStray) {
-          var _ = leap(writer, rhythm, lastMs, newestMs, nowMs);
+          var _ = leap(writer, known, lastMs, newestMs, nowMs);
         }
       }
-      rhythm.pauseMs = Math.max(pauseMs, rhythm.pauseMs - rhythm.pauseMs / MEMORY);
+      known.rhythm = known.rhythm.afterAPauseOf(pauseMs);
     }
     long statedMs = Math.max(newestMs, untilMs);
-    if (statedMs > rhythm.reachedMs) {
-      boolean isLive = statedMs >= clockMs - latenessMs - MOST_DELAY_MS;
-      rhythm.runFromMs = rhythm.postsOfRun == 0 ? statedMs : rhythm.runFromMs;
-      rhythm.postsOfRun = isLive ? rhythm.postsOfRun + 1 : 0;
-      rhythm.posts++;
-      rhythm.reachedMs = statedMs;
+    if (statedMs > reachedMs) {
+      known.rhythm = known.rhythm.afterAStepTo(statedMs, Rhythm.isLive(statedMs, clockMs, latenessMs));
+      known.posts++;
     }
   }
 
   /** Returns its length if it may have been an ordinary pause, and otherwise 0. */
-  private long leap(String writer, Rhythm rhythm, long fromMs, long toMs, long nowMs) {
-    long slackMs = Math.max(LEAST_SLACK_MS, PAUSES_OF_SLACK * rhythm.pauseMs);
+  private long leap(String writer, Writer known, long fromMs, long toMs, long nowMs) {
+    long slackMs = known.rhythm.slackMs();
     long lengthMs = toMs - fromMs;
     if (lengthMs <= slackMs) {
       return lengthMs;
     }
     boolean isGap =
-        nowMs < rhythm.doubtedUntilMs
-            || (rhythm.isSteady()
-                && lengthMs
-                    > Math.max(Frontiers.SILENT_AFTER_MS, PAUSES_OF_A_GAP * rhythm.pauseMs));
+        nowMs < known.doubtedUntilMs
+            || known.rhythm.suggestsALoss(lengthMs, Frontiers.SILENT_AFTER_MS);
     boolean isAwaited =
-        rhythm.posts >= POSTS_TO_KNOW_A_WRITER
+        known.posts >= POSTS_TO_KNOW_A_WRITER
             && toMs - Math.max(fromMs, state.sealedUntilMs()) > slackMs;
     if (isGap || isAwaited) {
       // A short hole is likely a pause, and so holds the seals back by little.
@@ -137,14 +113,14 @@ final class Holes {
       state.doubts.add(
           new Doubts.Doubt(writer, fromMs, toMs, marginMs, slackMs, isGap, List.of()), nowMs);
     }
-    rhythm.postsOfRun = 0;
+    known.rhythm = known.rhythm.withoutItsRun();
     if (isGap) {
-      doubt(rhythm, nowMs);
+      doubt(known, nowMs);
     }
     return isGap ? 0 : lengthMs;
   }
 
-  private void doubt(Rhythm rhythm, long nowMs) {
-    rhythm.doubtedUntilMs = nowMs + state.source.timing().retryMs();
+  private void doubt(Writer known, long nowMs) {
+    known.doubtedUntilMs = nowMs + state.source.timing().retryMs();
   }
 }

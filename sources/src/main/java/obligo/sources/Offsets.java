@@ -15,26 +15,28 @@ import obligo.formats.ByteWriter;
  * is saved exactly once. As a writer, a partition goes by its number.
  *
  * <pre>
- * offsets = "++" name isCompacted watchedUntil id partitions count (partition mark)* left?
- * mark    = offset hasLoss leaderEpoch last digest since newest      see {@link ReadMessages}
+ * offsets = "+++" name isCompacted watchedUntil trouble id partitions count (partition mark)* left?
+ * mark    = offset hasLoss leaderEpoch last digest since newest rhythm      see {@link ReadMessages}
  * left    = count (id count mark*)*          only beside the marks of all partitions
  * </pre>
  *
- * <p>Journals of version 6 begin with "+", and end each mark at its leader epoch. Earlier ones
+ * <p>Journals of versions 7 and 8 begin with "++", and lack the {@link BrokerTrouble} and each {@link
+ * Rhythm}. Those of version 6 begin with "+", and end each mark at its leader epoch. Earlier ones
  * begin at the id, which is neither, and lack the leader epochs and {@code left}.
  */
 final class Offsets {
   private static final String VERSION_6 = "+";
-  private static final String SINCE_VERSION_7 = "++";
+  private static final String VERSION_7 = "++";
+  private static final String SINCE_VERSION_9 = "+++";
   private static final int MOST_TOPICS_LEFT = 4;
 
   /**
    * @param hasLoss whether messages are missing before the offset, whose times are not bounded yet
    */
-  record Mark(long offset, boolean hasLoss, int leaderEpoch, ReadMessages read) {
+  record Mark(long offset, boolean hasLoss, int leaderEpoch, ReadMessages read, Rhythm rhythm) {
     private static Mark unreadAt(long offset, boolean hasLoss) {
       return new Mark(
-          offset, hasLoss, TopicPost.NO_LEADER_EPOCH, ReadMessages.unknownBefore(offset));
+          offset, hasLoss, TopicPost.NO_LEADER_EPOCH, ReadMessages.unknownBefore(offset), Rhythm.NONE);
     }
 
     private void write(ByteWriter out) {
@@ -42,6 +44,7 @@ final class Offsets {
       out.writeBool(hasLoss);
       out.writeVarint(leaderEpoch + 1L);
       read.write(out);
+      rhythm.write(out);
     }
 
     private static Mark read(ByteReader in, int version) {
@@ -50,7 +53,8 @@ final class Offsets {
           offset,
           in.readBool(),
           version >= 6 ? in.readInt() - 1 : TopicPost.NO_LEADER_EPOCH,
-          version >= 7 ? ReadMessages.read(in) : ReadMessages.unknownBefore(offset));
+          version >= 7 ? ReadMessages.read(in) : ReadMessages.unknownBefore(offset),
+ version >= 9 ? Rhythm.read(in) : Rhythm.NONE);
     }
   }
 
@@ -72,6 +76,7 @@ final class Offsets {
   private boolean isCompacted;
   private long watchedUntilMs;
   private long scannedUntilMs;
+  private BrokerTrouble trouble = new BrokerTrouble();
 
   /** Empty if an earlier version saved these. */
   String name() {
@@ -96,6 +101,14 @@ final class Offsets {
   void setWatchedUntil(long timeMs, long scannedMs) {
     watchedUntilMs = Math.min(timeMs, scannedMs);
     scannedUntilMs = scannedMs;
+  }
+
+  BrokerTrouble trouble() {
+    return trouble;
+  }
+
+  boolean areAllSteady() {
+    return marks.stream().allMatch(it -> it.rhythm.isSteady());
   }
 
   String id() {
@@ -136,7 +149,7 @@ final class Offsets {
       left.put(id, List.copyOf(marks));
       marks.clear();
       marks.addAll(Objects.requireNonNullElse(left.remove(topic.id()), List.of()));
-      marks.replaceAll(it -> new Mark(it.offset, true, it.leaderEpoch, it.read));
+      marks.replaceAll(it -> new Mark(it.offset, true, it.leaderEpoch, it.read, it.rhythm));
       if (left.size() > MOST_TOPICS_LEFT) {
         left.pollFirstEntry();
       }
@@ -155,10 +168,11 @@ final class Offsets {
   }
 
   void write(List<String> writers, ByteWriter out) {
-    out.writeText(SINCE_VERSION_7);
+    out.writeText(SINCE_VERSION_9);
     out.writeText(name);
     out.writeBool(isCompacted);
     out.writeVarint(watchedUntilMs);
+    trouble.write(out);
     out.writeText(id);
     out.writeVarint(marks.size());
     out.writeVarint(writers.size());
@@ -183,7 +197,8 @@ final class Offsets {
     String first = in.readText();
     int version =
         switch (first) {
-          case SINCE_VERSION_7 -> 7;
+          case SINCE_VERSION_9 -> 9;
+          case VERSION_7 -> 7;
           case VERSION_6 -> 6;
           default -> 5;
         };
@@ -191,6 +206,7 @@ final class Offsets {
     String topicName = isRecent ? in.readText() : "";
     boolean wasCompacted = isRecent && in.readBool();
     long watchedMs = isRecent ? in.readVarint() : 0;
+    BrokerTrouble itsTrouble = version >= 9 ? BrokerTrouble.read(in) : new BrokerTrouble();
     String topicId = isRecent ? in.readText() : first;
     int partitions = in.readInt();
     if (number > idReadFrom) {
@@ -199,6 +215,7 @@ final class Offsets {
       name = topicName;
       isCompacted = wasCompacted;
       watchedUntilMs = watchedMs;
+      trouble = itsTrouble;
       marks.subList(Math.min(partitions, marks.size()), marks.size()).clear();
       readFrom.subList(marks.size(), readFrom.size()).clear();
       while (marks.size() < partitions) {

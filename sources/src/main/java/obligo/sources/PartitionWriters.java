@@ -1,11 +1,13 @@
 package obligo.sources;
 
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import obligo.sources.LiveSource.Post;
 
 /**
  * The partitions of a topic, each a named writer that a {@link TopicSource} posts for. A topic
- * keeps what was not taken, so no outage or refusal holds its seals.
+ * keeps what was not taken, so no outage or refusal holds its seals. A partition has come as far as its {@link CredibleTimes}, and
+ * none further than the {@link BrokerOutages} allow.
  */
 final class PartitionWriters implements WriterPolicy {
   private final SourceState state;
@@ -16,10 +18,10 @@ final class PartitionWriters implements WriterPolicy {
 
   @Override
   public Stream<Watermark> watermarks(long takenUntilMs, long nowMs) {
-    long reachedMs =
-        state.frontiers.reachedByAll(state.writersTimeMs(Math.min(takenUntilMs, nowMs)));
-    long watchedMs = Math.min(reachedMs, state.offsets.scannedUntilMs().orElse(reachedMs));
-    return Stream.of(Watermark.at(watchedMs - latenessMs()));
+    long clockMs = state.writersTimeMs(Math.min(takenUntilMs, nowMs));
+    long watchedMs = state.offsets.scannedUntilMs().orElse(Long.MAX_VALUE);
+    return LongStream.of(state.frontiers.reachedByAll(clockMs), watchedMs)
+        .mapToObj(it -> Watermark.at(it - latenessMs()));
   }
 
   @Override
@@ -67,7 +69,6 @@ final class PartitionWriters implements WriterPolicy {
     if (newestMs > 0 && state.source.takesSilenceForIdleness()) {
       state.writersClock.stated(newestMs, nowMs);
     }
-    state.frontiers.wrote(post.writer(), newestMs);
   }
 
   @Override

@@ -1,7 +1,6 @@
 package obligo.sources;
 
 import java.util.HashSet;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
@@ -27,7 +26,7 @@ final class SecondReading {
   SecondReading(SourceContext context, Frontiers frontiers, long firstUnjudgedEpoch) {
     this.frontiers = frontiers;
     source = context.source();
-    cutsIdle = Objects.requireNonNull(source.kafka()).cutsIdle();
+    cutsIdle = source.requireKafka().cutsIdle();
     beginningMs = source.times().startMs(context.firstEpoch());
     lostFromMs = source.times().startMs(firstUnjudgedEpoch);
     readUntilMs = lostFromMs + source.timing().latenessMs();
@@ -57,6 +56,11 @@ final class SecondReading {
   /** One that is {@linkplain #holdsUp held up} waits for the others to come so far. */
   long readUntilMs() {
     return readUntilMs;
+  }
+
+  /** The lost journal may have believed a stray time, and so have read no further. */
+  long believedUntilMs() {
+    return lostFromMs > beginningMs ? readUntilMs : 1;
   }
 
   boolean holdsUp(String partition) {

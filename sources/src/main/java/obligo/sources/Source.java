@@ -2,6 +2,7 @@ package obligo.sources;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import obligo.formats.Json;
@@ -36,8 +37,9 @@ public record Source(
    * Where its records come from.
    *
    * @param cutsIdle whether a partition that has been read to its end counts as up to date
+   * @param maxOutageMs the longest outage of the brokers in which producers drop nothing
    */
-  public record Kafka(Topic topic, boolean cutsIdle) {}
+  public record Kafka(Topic topic, boolean cutsIdle, long maxOutageMs) {}
 
   /**
    * Where a record has its parts.
@@ -151,6 +153,11 @@ public record Source(
 
   public boolean isByArrival() {
     return shape.time == null && !isOfATopic();
+  }
+
+  /** It is an error to ask unless it is {@linkplain #isOfATopic of a topic}. */
+  public Kafka requireKafka() {
+    return Objects.requireNonNull(kafka);
   }
 
   public boolean isOfATopic() {

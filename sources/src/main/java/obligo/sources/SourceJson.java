@@ -34,10 +34,14 @@ record SourceJson(Json source, RuleSet rules) {
   private static final List<String> OF_HTTP = List.of("writers", "exact", "retry");
   private static final List<String> OF_GUESSES =
       List.of("lateness", "max_lateness", "retry", "repeats_within", "id");
-  private static final List<String> OF_KAFKA = List.of("topic", "properties", "idle");
+  private static final List<String> OF_KAFKA = List.of("topic", "properties", "idle", "max_outage");
   private static final int MOST_WRITERS = 1000;
   private static final long MINUTE_MS = 60_000;
   private static final long USUAL_RETRY_MS = 10_000;
+
+  /** Kafka's Java producer fails a send after a minute, and needs some of that to connect again. */
+  private static final long USUAL_MAX_OUTAGE_MS = 50_000;
+
   private static final long LONGEST_MS = TimeUnit.DAYS.toMillis(30);
 
   Source read() {
@@ -99,7 +103,7 @@ record SourceJson(Json source, RuleSet rules) {
     if (!idle.equals("wait") && !idle.equals("cut")) {
       throw source.get("idle").bad("must be \"wait\" or \"cut\"");
     }
-    return new Source.Kafka(Topic.read(source), idle.equals("cut"));
+    return new Source.Kafka(Topic.read(source), idle.equals("cut"), duration("max_outage", USUAL_MAX_OUTAGE_MS));
   }
 
   /** Were it ignored, a misspelt "id" would let every repeat in. */

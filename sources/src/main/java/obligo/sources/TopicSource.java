@@ -107,6 +107,7 @@ public final class TopicSource {
   public void take(TopicPost post, List<TopicRecords> parts, long nowMs) {
     heardMs = nowMs;
     problem = post.problem();
+    noteTrouble(post.brokers().trouble(), nowMs);
     if (post.topic().partitions() == 0 || !post.knownId().equals(offsets.id())) {
       return;
     }
@@ -114,8 +115,7 @@ public final class TopicSource {
     describe(post.topic(), nowMs);
     boolean hasAnswers = isReadable && post.answeredAfterMs() > 0;
     if (hasAnswers) {
-      outages.noteAnswers(nowMs - post.watchedForMs(), Math.min(post.answeredAfterMs(), nowMs));
-      noteWatch();
+      noteAnswer(post, nowMs);
     }
     if (context.source().times().epochAt(post.keptFromMs()) == context.firstEpoch()) {
       live.firstWatch().beginsBy(post.keptFromMs());
@@ -134,6 +134,32 @@ public final class TopicSource {
       }
       noteWatch();
     }
+  }
+
+  private void noteTrouble(TopicPost.Trouble trouble, long nowMs) {
+    if (trouble != TopicPost.Trouble.NONE
+        && offsets
+            .trouble()
+            .note(trouble, offsets.areAllSteady(), context.source(), outages.lastSeenMs(), nowMs)) {
+      journal.accept(live.noteOffsets(List.of(), nowMs));
+    }
+  }
+
+  /** Producers may be stuck at a deposed leader, so that is an outage until it has become a gap. */
+  private void noteAnswer(TopicPost post, long nowMs) {
+    BrokerTrouble trouble = offsets.trouble();
+    long byMs = nowMs - post.watchedForMs();
+    Optional<LostTimes.Span> gap = trouble.noteAnswer(post.brokers(), context.source(), byMs);
+    gap.ifPresent(this::addGap);
+    if (!trouble.lasts() || gap.isPresent()) {
+      outages.noteAnswers(
+          trouble.lasts() ? trouble.sinceMs() : byMs, Math.min(post.answeredAfterMs(), nowMs));
+    }
+    noteWatch();
+  }
+
+  private void addGap(LostTimes.Span span) {
+    live.doubts().addGap(span.fromMs(), span.untilMs());
   }
 
   private void noteEnds(TopicPost post, long nowMs) {
@@ -165,16 +191,13 @@ public final class TopicSource {
 
   /** Returns false if only a seal can make room for more. */
   private boolean takeInStep(List<TopicRecords> parts, List<Long> ends, long nowMs) {
-    FirstCopies copies = firstCopies(parts, ends);
-    List<Progress> all = new ArrayList<>();
-    for (TopicRecords part : parts) {
-      all.add(new Progress(part, copies));
-    }
+    List<Progress> all = parts.stream().map(it -> new Progress(it, ends, nowMs)).toList();
+    FirstCopies copies = firstCopies(all, ends);
     try {
       for (boolean moved = !sealsLag(); moved; ) {
         moved = false;
         for (Progress part : all) {
-          moved |= part.advance(nowMs);
+          moved |= part.advance(copies, nowMs);
         }
       }
     } catch (NoRoomForRecords refusal) {
@@ -189,29 +212,27 @@ public final class TopicSource {
   }
 
   /** A partition with more to read is waited for where its part ends, or else where it stands. */
-  private FirstCopies firstCopies(List<TopicRecords> parts, List<Long> ends) {
-    Map<Integer, TopicRecords> current = new TreeMap<>();
-    for (TopicRecords read : parts) {
-      int number = read.part().partition();
-      if (offsets.of(number).offset() == read.part().from()
-          && !second.holdsUp(Integer.toString(number))) {
-        current.put(number, read);
+  private FirstCopies firstCopies(List<Progress> parts, List<Long> ends) {
+    Map<Integer, Progress> current = new TreeMap<>();
+    for (Progress it : parts) {
+      if (offsets.of(it.part.partition()).offset() == it.part.from() && !second.holdsUp(it.writer)) {
+        current.put(it.part.partition(), it);
       }
     }
     long seenUntilMs = Long.MAX_VALUE;
     for (int number = 0; number < Math.min(ends.size(), offsets.partitions()); number++) {
-      TopicRecords read = current.get(number);
+      Progress it = current.get(number);
       long offset = offsets.of(number).offset();
       long seenMs = second.holdsUp(Integer.toString(number)) ? second.readUntilMs() : 0;
-      if (read != null) {
-        offset = read.offsetAfter(read.records().size());
-        seenMs = read.records().stream().mapToLong(SourceRecord::timeMs).max().orElse(0);
+      if (it != null) {
+        offset = it.read.offsetAfter(it.credible.known());
+        seenMs = it.credible.greatest(0, it.credible.known());
       }
       if (offset < ends.get(number)) {
         seenUntilMs = Math.min(seenUntilMs, Math.max(seenMs, greatestMs(number)));
       }
     }
-    return new FirstCopies(List.copyOf(current.values()), offsets, seenUntilMs);
+    return new FirstCopies(current.values().stream().map(it -> it.read).toList(), offsets, seenUntilMs);
   }
 
   private boolean isHeldUp(int partition, long horizonMs) {
@@ -280,7 +301,7 @@ public final class TopicSource {
     ReadMessages read = flaws.remove(partition).ifSkipped;
     Mark halted = offsets.of(partition);
     offsets.set(
-        partition, new Mark(offset + 1, asGap || halted.hasLoss(), halted.leaderEpoch(), read));
+        partition, new Mark(offset + 1, asGap || halted.hasLoss(), halted.leaderEpoch(), read, halted.rhythm()));
     lastLossMs = asGap ? nowMs : lastLossMs;
     journal.accept(live.noteOffsets(List.of(Integer.toString(partition)), nowMs));
   }
@@ -332,7 +353,8 @@ public final class TopicSource {
             .filter(it -> !withMore.contains(Integer.valueOf(it)))
             .toList();
     Optional<String> why = aboutFlaws().or(() -> whyNotSealed).or(() -> whyBehind(idle, nowMs));
-    return live.status(why, nowMs).withSilent(idle.size(), !flaws.isEmpty());
+    boolean isLosing = offsets.trouble().lasts() && offsets.trouble().isAGap(context.source());
+    return live.status(why, nowMs).withSilent(idle.size(), !flaws.isEmpty() || isLosing);
   }
 
   private Optional<String> aboutFlaws() {
@@ -405,25 +427,28 @@ public final class TopicSource {
     private final TopicRecords read;
     private final TopicPost.Part part;
     private final String writer;
-    private final FirstCopies copies;
+    private final CredibleTimes credible;
     private long offset;
     private int taken;
     private boolean hasBegun;
 
-    Progress(TopicRecords read, FirstCopies copies) {
-      this.copies = copies;
+    Progress(TopicRecords read, List<Long> ends, long nowMs) {
       this.read = read;
       part = read.part();
       writer = Integer.toString(part.partition());
       offset = part.from();
+      boolean hasMore = part.partition() < ends.size() && part.next() < ends.get(part.partition());
+      credible =
+          new CredibleTimes(
+              read.records(), greatestMs(part.partition()), second.believedUntilMs(), hasMore, context.source(), nowMs);
     }
 
     /** Returns whether it got any further. */
-    boolean advance(long nowMs) {
+    boolean advance(FirstCopies copies, long nowMs) {
       if (offsets.of(part.partition()).offset() != offset) {
         return false;
       }
-      List<SourceRecord> records = takeable();
+      List<SourceRecord> records = takeable(copies);
       int end = taken + records.size();
       if (hasBegun && end == taken) {
         return false;
@@ -437,27 +462,26 @@ public final class TopicSource {
     }
 
     /** The next records, up to one that must wait. */
-    private List<SourceRecord> takeable() {
+    private List<SourceRecord> takeable(FirstCopies copies) {
       List<SourceRecord> records = new ArrayList<>();
       long horizonMs = horizonMs();
       long unsavedMs = 0;
-      for (int i = taken; i < read.records().size(); i++) {
+      for (int i = taken; i < credible.known(); i++) {
         SourceRecord record = forThisNode(read.records().get(i));
         var sorted = second.sort(record, part.messages().get(i).timestampMs(), writer, unsavedMs);
-        if (record.timeMs() > horizonMs
+        if (credible.of(i) > horizonMs
             || sorted.isEmpty()
-            || copies.mustWait(record, part.partition())) {
+            || copies.mustWait(record, credible.of(i), part.partition())) {
           break;
         }
         records.add(sorted.get());
-        unsavedMs = Math.max(unsavedMs, record.timeMs());
+        unsavedMs = Math.max(unsavedMs, credible.of(i));
       }
       return records;
     }
 
     private void save(List<SourceRecord> records, int end, long nowMs) {
-      List<SourceRecord> all = read.records();
-      long nextMs = end < all.size() ? all.get(end).timeMs() : 0;
+      long nextMs = credible.of(end);
       if (nextMs > 0 && context.source().takesSilenceForIdleness()) {
         // It may wait for an idle partition, which is cut no later than the time that was stated.
         live.writersClock().stated(nextMs, nowMs);
@@ -474,12 +498,14 @@ public final class TopicSource {
       boolean hasLoss = isLossNew || offsets.of(part.partition()).hasLoss();
       OptionalLong lostUntilMs = hasLoss ? endOfLossMs(idleAtMs > 0, nowMs) : OptionalLong.empty();
       lostUntilMs.ifPresent(timeMs -> live.noteLoss(timeMs + 1));
+      PartitionHoles holes = holesUpTo(end, idleAtMs, nowMs);
       var mark =
           new Mark(
               read.offsetAfter(end),
               hasLoss && lostUntilMs.isEmpty(),
               read.leaderEpochAfter(end),
-              readBefore(isLossNew).and(part.messages().subList(taken, end)));
+              readBefore(isLossNew).and(part.messages().subList(taken, end)),
+ holes.rhythm());
       long reachedMs = reachedMs();
       if (mark.equals(offsets.of(part.partition()))
           && Math.max(nextMs, idleAtMs) <= greatestMs(part.partition())) {
@@ -491,12 +517,27 @@ public final class TopicSource {
               nowMs,
               () -> {
                 offsets.set(part.partition(), mark);
-                frontiers.wrote(writer, nextMs);
+                holes.found().forEach(TopicSource.this::addGap);
+                frontiers.wrote(writer, credible.greatest(taken, end + 1));
                 frontiers.isAlive(writer, idleAtMs);
               }));
       if (mark.hasLoss() && reachedMs() > reachedMs) {
         throw new IllegalStateException("partition " + writer + " has passed a loss without a gap");
       }
+    }
+
+    /** The record at that index is not taken yet, but shows how far its partition has come. */
+    private PartitionHoles holesUpTo(int index, long idleAtMs, long nowMs) {
+      var holes =
+          new PartitionHoles(
+              offsets.of(part.partition()).rhythm(),
+              context.source().requireKafka(),
+              live.latenessMs());
+      for (int i = taken; i <= index && i < credible.known(); i++) {
+        holes.wrote(credible.of(i), part.messages().get(i).timestampMs(), nowMs);
+      }
+      holes.wasIdleAt(idleAtMs);
+      return holes;
     }
 
     private ReadMessages readBefore(boolean isLossNew) {

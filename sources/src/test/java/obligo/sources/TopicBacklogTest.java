@@ -90,6 +90,7 @@ class TopicBacklogTest {
     node.runUntil(61_000);
     node.restartAll(HOUR_MS, 0);
     Part fresh = part(0, 1, List.of(sale(2, node.nowMs), record("tick", 0, node.nowMs + 3_000)));
+    node.runUntil(node.nowMs + 3_000);
     for (int post = 0; post < 200; post++) {
       answer(node, List.of(3L, 0L), fresh, idle(node));
     }

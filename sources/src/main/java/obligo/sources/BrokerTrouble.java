@@ -1,0 +1,97 @@
+package obligo.sources;
+
+import java.util.Optional;
+import java.util.stream.LongStream;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.sources.TopicPost.Trouble;
+
+/**
+ * The last time in which a reader saw that producers may be unable to write. They keep their
+ * records only for a while, so if it lasts longer it ends as a gap. Time in which nobody looked is
+ * no such trouble, and is left to the {@link PartitionHoles}.
+ *
+ * <p>So is a silence that may have been the reader's own: one after which every partition has the
+ * leader that it had before, and all were steady, so that a loss would show in their times.
+ */
+final class BrokerTrouble {
+  /** A reader gives up on brokers that are silent, and says so, within this time. */
+  private static final long REPORTED_WITHIN_MS = 10_000;
+
+  private static final long UNKNOWN = -1;
+
+  /** 0 if there has been none. */
+  private long sinceMs;
+
+  private long untilMs;
+  private boolean lasts;
+  private boolean mayHaveHitProducers;
+  private long sumOfEpochs = UNKNOWN;
+
+  /**
+   * Returns whether that is news for a successor.
+   *
+   * @param seenMs when the brokers were last seen to be open
+   */
+  boolean note(Trouble trouble, boolean areAllSteady, Source source, long seenMs, long nowMs) {
+    long retryMs = source.timing().retryMs();
+    boolean wasKnown = lasts && mayHaveHitProducers;
+    boolean begins = !lasts;
+    // Producers that double their pauses may have missed a shorter time between two outages.
+    if (begins && (sinceMs == 0 || seenMs - untilMs > Math.min(untilMs - sinceMs, retryMs))) {
+      boolean wasWatched = nowMs - seenMs <= source.requireKafka().maxOutageMs() + REPORTED_WITHIN_MS;
+      sinceMs = wasWatched ? seenMs : nowMs - REPORTED_WITHIN_MS;
+      mayHaveHitProducers = false;
+    }
+    lasts = true;
+    untilMs = nowMs;
+    mayHaveHitProducers |= trouble != Trouble.SILENCE || !areAllSteady;
+    return begins || (mayHaveHitProducers && !wasKnown);
+  }
+
+  /**
+   * The true leaders have answered, first by that time. Returns what must end as a gap. That grows
+   * with each answer while a deposed leader is about.
+   */
+  Optional<LostTimes.Span> noteAnswer(TopicPost.Brokers brokers, Source source, long byMs) {
+    boolean wasElected = brokers.sumOfEpochs() != sumOfEpochs;
+    sumOfEpochs = brokers.sumOfEpochs();
+    if (!lasts) {
+      return Optional.empty();
+    }
+    lasts = brokers.trouble() != Trouble.NONE;
+    untilMs = Math.max(untilMs, byMs);
+    mayHaveHitProducers |= wasElected;
+    long latenessMs = source.timing().latenessMs();
+    return Optional.of(new LostTimes.Span(sinceMs - latenessMs, untilMs + source.timing().retryMs() + latenessMs))
+        .filter(_ -> isAGap(source));
+  }
+
+  boolean isAGap(Source source) {
+    return mayHaveHitProducers && untilMs - sinceMs > source.requireKafka().maxOutageMs();
+  }
+
+  boolean lasts() {
+    return lasts;
+  }
+
+  long sinceMs() {
+    return sinceMs;
+  }
+
+  void write(ByteWriter out) {
+    LongStream.of(sinceMs, untilMs, sumOfEpochs + 1).forEach(out::writeVarint);
+    out.writeBool(lasts);
+    out.writeBool(mayHaveHitProducers);
+  }
+
+  static BrokerTrouble read(ByteReader in) {
+    var it = new BrokerTrouble();
+    it.sinceMs = in.readVarint();
+    it.untilMs = in.readVarint();
+    it.sumOfEpochs = in.readVarint() - 1;
+    it.lasts = in.readBool();
+    it.mayHaveHitProducers = in.readBool();
+    return it;
+  }
+}

@@ -1,0 +1,62 @@
+package obligo.sources;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Follows one partition's {@link Rhythm} through some more of its times. A producer sends its
+ * records in order, and keeps them through a short outage. So only a longer hole casts doubt, and
+ * what is missing in it will not come.
+ */
+final class PartitionHoles {
+  /** Times that are closer make one step, so that a burst does not wipe out the usual pause. */
+  private static final long SHORTEST_STEP_MS = 100;
+
+  private final long safeMs;
+  private final long latenessMs;
+  private final List<LostTimes.Span> found = new ArrayList<>();
+  private Rhythm rhythm;
+
+  PartitionHoles(Rhythm before, Source.Kafka kafka, long latenessMs) {
+    rhythm = before;
+    safeMs = kafka.maxOutageMs();
+    this.latenessMs = latenessMs;
+  }
+
+  /** A timestamp may be far older than its record, and then says nothing of when that was sent. */
+  void wrote(long timeMs, long timestampMs, long nowMs) {
+    long pauseMs = timeMs - rhythm.reachedMs();
+    if (pauseMs >= SHORTEST_STEP_MS) {
+      boolean isOrdinary = rhythm.reachedMs() > 0 && !leapsTo(timeMs);
+      long writtenMs = Rhythm.isLive(timestampMs, timeMs, latenessMs) ? timestampMs : nowMs;
+      rhythm =
+          rhythm
+              .afterAPauseOf(isOrdinary ? pauseMs : 0)
+              .afterAStepTo(timeMs, Rhythm.isLive(timeMs, writtenMs, latenessMs));
+    }
+  }
+
+  /** With {@code "cut"}, a silence that is watched as it grows is idleness, and ends the run. */
+  void wasIdleAt(long timeMs) {
+    var _ = leapsTo(timeMs);
+  }
+
+  private boolean leapsTo(long timeMs) {
+    long holeMs = timeMs - rhythm.reachedMs();
+    boolean isLoss = rhythm.suggestsALoss(holeMs, safeMs);
+    if (isLoss) {
+      found.add(new LostTimes.Span(rhythm.reachedMs() - latenessMs, timeMs));
+    }
+    rhythm = isLoss || holeMs > rhythm.slackMs() ? rhythm.withoutItsRun() : rhythm;
+    return isLoss;
+  }
+
+  Rhythm rhythm() {
+    return rhythm;
+  }
+
+  /** The times that must end as gaps. */
+  List<LostTimes.Span> found() {
+    return found;
+  }
+}

@@ -1,0 +1,240 @@
+package obligo.sources;
+
+import static obligo.sources.TestNode.record;
+import static obligo.sources.TestNode.sale;
+import static obligo.sources.TopicSourceTest.TOPIC;
+import static obligo.sources.TopicSourceTest.begun;
+import static obligo.sources.TopicSourceTest.part;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import obligo.sources.TopicPost.Brokers;
+import obligo.sources.TopicPost.Description;
+import obligo.sources.TopicPost.Message;
+import obligo.sources.TopicPost.Part;
+import obligo.sources.TopicPost.Trouble;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A topic's time is a gap if producers may have dropped records in it, and not otherwise. */
+class DroppedRecordsTest {
+  private static final String CUT = TOPIC + ", 'idle': 'cut'";
+
+  private final List<Message> log = new ArrayList<>();
+  private TestNode node = new TestNode(TOPIC);
+  private boolean cuts;
+  private long epochs;
+
+  @ParameterizedTest(name = "{0} for {1} s: {2}")
+  @CsvSource({"SILENCE, 150, true", "UNWRITABLE, 150, true", "SILENCE, 30, false", "UNWRITABLE, 30, false"})
+  void aLongOutageIsAGapThoughItsTopicIsWrittenSeldom(Trouble trouble, long seconds, boolean isAGap) {
+    begin(CUT);
+    readUntil(100_000, 0);
+    failUntil(100_000 + 1000 * seconds, trouble);
+    readUntil(400_000, 0);
+    assertGapFrom100sTo(isAGap ? 250_000 : 0);
+  }
+
+  @Test
+  void producersThatKeepTheirRecordsLongerCanSaySo() {
+    begin(CUT + ", 'max_outage': '4m'");
+    readUntil(100_000, 1000);
+    failUntil(250_000, Trouble.UNWRITABLE);
+    readUntil(400_000, 1000);
+    assertGapFrom100sTo(0);
+  }
+
+  @Test
+  void aSuccessorKnowsThatAnOutageHadBegun() {
+    begin(CUT);
+    readUntil(100_000, 0);
+    failUntil(110_000, Trouble.SILENCE);
+    node.failOverFor(140_000);
+    readUntil(400_000, 0);
+    assertGapFrom100sTo(250_000);
+  }
+
+  @ParameterizedTest(name = "open for {0} s")
+  @CsvSource({"2, 170000", "20, 0"})
+  void twoOutagesAreOneIfProducersMayHaveMissedTheTimeBetween(long seconds, long gapUntilMs) {
+    begin(CUT);
+    readUntil(100_000, 0);
+    failUntil(130_000, Trouble.SILENCE);
+    readUntil(130_000 + 1000 * seconds, 0);
+    failUntil(170_000, Trouble.SILENCE);
+    readUntil(400_000, 0);
+    assertGapFrom100sTo(gapUntilMs);
+  }
+
+  @ParameterizedTest(name = "with an election: {0}")
+  @ValueSource(booleans = {false, true})
+  void aSilenceWasTheReadersOwnIfNoLeaderHasChangedAndASteadyTopicHasNoHole(boolean elects) {
+    begin(TOPIC);
+    readUntil(100_000, 1000);
+    failUntil(250_000, Trouble.SILENCE);
+    writeTicks(101_000, 250_000);
+    epochs += elects ? 1 : 0;
+    readUntil(400_000, 1000);
+    assertGapFrom100sTo(elects ? 250_000 : 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {TOPIC, CUT})
+  void aLongHoleInASteadyPartitionIsAGapThoughNobodyWatchedTheBrokers(String members) {
+    begin(members);
+    readUntil(100_000, 1000);
+    node.restartAll(150_000, 0);
+    readUntil(400_000, 1000);
+    assertGapFrom100sTo(250_000);
+  }
+
+  @Test
+  void soIsOneInTheMiddleOfABacklog() {
+    begin(TOPIC);
+    node.restartAll(3_000_000, 0);
+    writeTicks(61_000, 100_000);
+    writeTicks(250_000, node.nowMs);
+    epochs++;
+    readUntil(node.nowMs + 100_000, 1000);
+    assertGapFrom100sTo(250_000);
+  }
+
+  @Test
+  void aBacklogWithNoHoleHasNoGapThoughItsReaderWasKeptFromTheBrokersForAWhile() {
+    begin(TOPIC);
+    readUntil(100_000, 1000);
+    node.restartAll(1_000_000, 0);
+    failUntil(node.nowMs + 20_000, Trouble.SILENCE);
+    writeTicks(101_000, node.nowMs);
+    epochs++;
+    readUntil(node.nowMs + 100_000, 1000);
+    assertGapFrom100sTo(0);
+  }
+
+  @Test
+  void aTopicThatIsWrittenSeldomHasNoGap() {
+    begin(TOPIC);
+    readUntil(3_600_000, 120_000);
+    node.restartAll(1_000_000, 0);
+    readUntil(7_200_000, 120_000);
+    assertThat(node.sealedUntilMs()).isGreaterThan(7_000_000);
+    assertThat(node.gaps()).isEmpty();
+  }
+
+  @Test
+  void norHasOneThatIsCutWhenItIsSeenToFallIdle() {
+    begin(CUT);
+    readUntil(100_000, 1000);
+    readUntil(200_000, 0);
+    node.restartAll(100_000, 0);
+    readUntil(400_000, 1000);
+    assertGapFrom100sTo(0);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "DEPOSED_LEADER"})
+  void aDeposedLeaderIsWaitedForAndThenItsTimeIsAGap(Trouble after20s) {
+    begin(CUT);
+    readUntil(100_000, 1000);
+    readUntil(120_000, 1000, Trouble.DEPOSED_LEADER);
+    assertThat(node.sealedUntilMs()).isLessThanOrEqualTo(98_000);
+
+    readUntil(200_000, 1000, after20s);
+    assertThat(node.sealedUntilMs()).isGreaterThan(197_000);
+    assertThat(node.topic().status(Optional.empty(), node.clock()).stalled())
+        .isEqualTo(after20s != Trouble.NONE);
+    readUntil(400_000, 1000);
+    assertGapFrom100sTo(after20s == Trouble.NONE ? 0 : 200_000);
+  }
+
+  @ParameterizedTest(name = "read at {0} ms")
+  @ValueSource(longs = {61_000, 600_000})
+  void aStrayTimeDoesNotEndTheWaitForTheRecordsBehindIt(long readMs) {
+    node = begun(TOPIC, 2);
+    node.runUntil(readMs);
+    List<String> strayed = List.of(sale(1, 55_000), sale(2, 100_000), sale(3, 56_000));
+    List<String> other = List.of(sale(4, 55_000), record("tick", 0, 60_000));
+    for (int post = 0; post < 3; post++) {
+      var at = node.topic().position(node.clock()).partitions();
+      node.feed(2, List.of(rest(0, at.get(0).offset(), strayed), rest(1, at.get(1).offset(), other)));
+      node.runUntil(node.nowMs + 500);
+    }
+    assertThat(node.sealedUntilMs()).isEqualTo(54_000);
+    assertThat(node.status().records()).isEqualTo(new RecordCounts(4, 0, 0, 1));
+  }
+
+  @Test
+  void norDoesOneThatIsTheLastSoFar() {
+    node = begun(TOPIC, 1);
+    node.feed(1, List.of(part(0, 0, List.of(sale(1, 60_000), sale(2, 100_000)))));
+    node.runUntil(90_000);
+    assertThat(node.sealedUntilMs()).isEqualTo(59_000);
+  }
+
+  private static Part rest(int partition, long offset, List<String> all) {
+    return part(partition, offset, all.subList((int) offset, all.size()));
+  }
+
+  private void assertGapFrom100sTo(long untilMs) {
+    assertThat(node.sealedUntilMs()).isGreaterThan(node.nowMs - 4_000);
+    if (untilMs == 0) {
+      assertThat(node.gaps()).isEmpty();
+    } else {
+      assertThat(node.gaps().getFirst()).isBetween(96_000L, 98_000L);
+      assertThat(node.gaps().getLast()).isBetween(untilMs, untilMs + 13_000);
+      assertThat(node.gaps()).hasSize((int) (node.gaps().getLast() - node.gaps().getFirst()) / 100 + 1);
+    }
+  }
+
+  private void begin(String members) {
+    node = begun(members, 1);
+    cuts = members.contains("cut");
+  }
+
+  private void writeTicks(long fromMs, long untilMs) {
+    for (long timeMs = fromMs; timeMs <= untilMs; timeMs += 1000) {
+      byte[] value = part(0, 0, List.of(record("tick", 0, timeMs))).messages().getFirst().value();
+      log.add(new Message(log.size(), 0, Shop.NOON_MS + timeMs, false, value));
+    }
+  }
+
+  private void failUntil(long timeMs, Trouble trouble) {
+    while (node.nowMs < timeMs) {
+      node.feed(TopicPost.saying("it fails", trouble));
+      node.runUntil(Math.min(timeMs, node.nowMs + 5000));
+    }
+  }
+
+  private void readUntil(long timeMs, long tickEveryMs) {
+    readUntil(timeMs, tickEveryMs, Trouble.NONE);
+  }
+
+  /** No ticks are written if {@code tickEveryMs} is 0. */
+  private void readUntil(long timeMs, long tickEveryMs, Trouble trouble) {
+    while (node.nowMs < timeMs) {
+      node.runUntil(node.nowMs + 500);
+      if (tickEveryMs > 0 && node.nowMs % tickEveryMs == 0) {
+        writeTicks(node.nowMs, node.nowMs);
+      }
+      int from = (int) node.topic().position(node.clock()).partitions().getFirst().offset();
+      List<Message> unread = log.subList(from, log.size());
+      var part = new Part(0, from, log.size(), 0, false, cuts ? node.clock() : 0, unread);
+      node.feed(
+          new TopicPost(
+              "",
+              "id",
+              new Description("t", "id", 1, false),
+              new Brokers(trouble, epochs),
+              node.clock(),
+              0,
+              0,
+              List.of((long) log.size()),
+              List.of(part)));
+    }
+  }
+}
