@@ -3,7 +3,10 @@ package obligo.sources;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import obligo.sources.Offsets.Mark;
 
 /**
@@ -13,6 +16,9 @@ import obligo.sources.Offsets.Mark;
  * saved ones. A successor begins the scan again.
  */
 final class BacklogScan {
+  private static final int MOST_IDS = 100_000;
+  private static final int SHARE_OF_THE_SOURCES_IDS = 5;
+
   private static final class Cursor {
     Mark mark;
     long greatestMs;
@@ -25,7 +31,7 @@ final class BacklogScan {
 
   private final LiveSource live;
   private final Predicate<SourceRecord> matters;
-  private final Stragglers stragglers = new Stragglers();
+  private Stragglers stragglers;
 
   /** By partition. They outlast a scan, so that the next need not look through the same again. */
   private final Map<Integer, Cursor> cursors = new HashMap<>();
@@ -36,9 +42,17 @@ final class BacklogScan {
   private long outageBeganMs;
   private long unsavedFromMs;
 
+  /** Originals from before this time had been saved when it last began a second scan. */
+  private long scannedAgainUntilMs;
+
   BacklogScan(LiveSource live, Predicate<SourceRecord> matters) {
     this.live = live;
     this.matters = matters;
+    stragglers = noStragglers();
+  }
+
+  private Stragglers noStragglers() {
+    return new Stragglers(Math.min(MOST_IDS, live.context().mostIds() / SHARE_OF_THE_SOURCES_IDS));
   }
 
   /** It is an error to call this while a scan is under way. */
@@ -90,16 +104,20 @@ final class BacklogScan {
   }
 
   private void noteStragglers(TopicRecords read, Cursor cursor) {
+    SortedMap<Long, SourceRecord> behind = new TreeMap<>();
     for (int i = 0; i < read.part().messages().size(); i++) {
       SourceRecord record = read.recordOrNothing(i);
       long timeMs = record.timeMs();
       if (timeMs < cursor.greatestMs - statedLatenessMs()
           && timeMs >= live.sealedUntilMs()
           && matters.test(record)) {
-        stragglers.add(read.part().partition(), read.offsetAfter(i), timeMs, record.id());
+        behind.put(read.offsetAfter(i), record);
       }
       cursor.greatestMs = Math.max(cursor.greatestMs, timeMs);
     }
+    behind.values().removeIf(live.repeatsAmong(List.copyOf(behind.values())));
+    behind.forEach(
+        (offset, it) -> stragglers.add(read.part().partition(), offset, it.timeMs(), it.id()));
   }
 
   /** Other messages may now have the offsets that were looked through. */
@@ -117,15 +135,44 @@ final class BacklogScan {
         live::isRepeat);
   }
 
-  /** If the seals that would make room wait for a straggler, its time ends as a gap. */
+  /**
+   * If the seals that would make room wait for a straggler, its time ends as a gap. But it may only
+   * repeat what has been saved since it was found. If its id was not kept, a second scan tells.
+   */
   void noteLackOfRoom() {
-    var times = live.context().source().times();
-    stragglers.dropSaved((_, _) -> false, live::isRepeat);
-    if (!stragglers.isEmpty()
-        && times.epochAt(stragglersReachMs() - live.latenessMs())
-            <= times.epochAt(live.sealedUntilMs())) {
+    if (holdsTheSeals()) {
+      var isSaved = live.repeatsAmong(stragglers.ids().map(SourceRecord::onlyWith).toList());
+      stragglers.dropSaved((_, _) -> false, id -> isSaved.test(SourceRecord.onlyWith(id)));
+    }
+    if (!holdsTheSeals()) {
+      return;
+    }
+    if (stragglers.lacksIds() && stragglers.fromMs() >= scannedAgainUntilMs) {
+      scanAgain();
+    } else {
       live.noteLoss(stragglers.giveUpOldest());
     }
+  }
+
+  private boolean holdsTheSeals() {
+    var times = live.context().source().times();
+    return !stragglers.isEmpty()
+        && times.epochAt(stragglersReachMs() - live.latenessMs())
+            <= times.epochAt(live.sealedUntilMs());
+  }
+
+  private void scanAgain() {
+    scannedAgainUntilMs =
+        Math.max(stragglers.fromMs() + 1, live.frontiers().reachedByAll(Long.MAX_VALUE));
+    List<Long> ends =
+        IntStream.range(0, live.offsets().partitions())
+            .mapToObj(it -> goals.getOrDefault(it, cursors.containsKey(it) ? cursors.get(it).mark.offset() : 0))
+            .toList();
+    long fromMs = unsavedFromMs;
+    cursors.clear();
+    goals.clear();
+    stragglers = noStragglers();
+    begin(new BrokerOutages.Backlog(fromMs, ends));
   }
 
   /** How far the partitions may count as having come, so that no straggler is late. */

@@ -117,6 +117,11 @@ public final class Batcher {
     return 100L * open.size() / context.mostOpenEpochs();
   }
 
+  /** Unlike {@link #isRepeat}, it also knows the ids that did not fit in the heap. */
+  Predicate<SourceRecord> repeatsAmong(List<SourceRecord> records) {
+    return earlier.repeatsAmong(records);
+  }
+
   boolean isRepeat(SourceRecord.@Nullable Id id) {
     return id != null && ids.contains(id);
   }

@@ -2,6 +2,7 @@ package obligo.sources;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import obligo.model.Batch;
 import obligo.model.EpochTimes;
 import obligo.model.Position;
@@ -378,6 +379,10 @@ public final class LiveSource {
 
   public boolean isOfATopic() {
     return state.source.isOfATopic();
+  }
+
+  Predicate<SourceRecord> repeatsAmong(List<SourceRecord> records) {
+    return batcher.repeatsAmong(records);
   }
 
   boolean isRepeat(SourceRecord.Id id) {

@@ -53,6 +53,11 @@ public record SourceRecord(
     return new SourceRecord(timeNs, "", null, null, EarlierIds.NONE, false, false, NO_NODE);
   }
 
+  /** One that serves only to ask whether that id has been saved. */
+  static SourceRecord onlyWith(Id id) {
+    return new SourceRecord(NO_TIME, "", null, id, EarlierIds.NONE, false, false, NO_NODE);
+  }
+
   /** It is a repeat if any of these has been saved. */
   List<Id> idsOfOriginals() {
     if (id == null) {

@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Stragglers {
   private static final int MOST_SLOTS = 2 * TopicPost.MOST_PARTITIONS;
-  private static final int MOST_IDS = 100_000;
   private static final long SHORTEST_SLOT_MS = 1000;
 
   private record Slot(long number, int partition) {}
@@ -39,15 +39,22 @@ final class Stragglers {
   private final NavigableMap<Slot, Unsaved> slots =
       new TreeMap<>(Comparator.comparingLong(Slot::number).thenComparingInt(Slot::partition));
 
+  private final long mostIds;
   private long slotMs = SHORTEST_SLOT_MS;
   private long added;
+  private boolean lacksIds;
+
+  Stragglers(long mostIds) {
+    this.mostIds = mostIds;
+  }
 
   void add(int partition, long offset, long timeMs, SourceRecord.@Nullable Id id) {
     slotMs = slots.isEmpty() ? SHORTEST_SLOT_MS : slotMs;
     added = slots.isEmpty() ? 1 : added + 1;
+    lacksIds = !slots.isEmpty() && (lacksIds || (id != null && added > mostIds));
     var one =
         new Unsaved(
-            offset + 1, id == null || added > MOST_IDS ? null : new ArrayDeque<>(List.of(id)));
+            offset + 1, id == null || added > mostIds ? null : new ArrayDeque<>(List.of(id)));
     slots.merge(new Slot(timeMs / slotMs, partition), one, Unsaved::and);
     while (slots.size() > MOST_SLOTS) {
       var shorter = new TreeMap<>(slots);
@@ -60,6 +67,15 @@ final class Stragglers {
 
   boolean isEmpty() {
     return slots.isEmpty();
+  }
+
+  /** Whether some had ids that there was no room for. */
+  boolean lacksIds() {
+    return lacksIds;
+  }
+
+  Stream<SourceRecord.Id> ids() {
+    return slots.values().stream().flatMap(it -> Stream.ofNullable(it.ids)).flatMap(Queue::stream);
   }
 
   /** None is older than this. */

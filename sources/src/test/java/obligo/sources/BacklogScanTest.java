@@ -15,6 +15,7 @@ import obligo.sources.TopicPost.Description;
 import obligo.sources.TopicPost.Part;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a day's outage, a topic has more than its source can save before a seal. */
@@ -66,6 +67,18 @@ class BacklogScanTest {
     assertThat(node.status().records()).isEqualTo(new RecordCounts(49_999, 0, 1, 0));
   }
 
+  /** The heap has room for 3,000 ids, and a scan for 600. */
+  @ParameterizedTest(name = "{1} from the {0}th on")
+  @CsvSource({"4000, 1", "1000, 1500"})
+  void norThatOfRepeatsWhoseIdsHaveNoRoom(long first, long repeats) {
+    LongFunction<String> original = it -> sale(it, it * 100);
+    logs = List.of(new Log(6_000 + repeats, it -> original.apply(it < 6_000 ? it : first + it - 6_000)));
+    node = begun(new TestNode(TOPIC + ", 'repeats_within': '2h'", 100_000, EpochLimits.NONE), 1);
+    node.failOverFor(86_400_000);
+    readUntil(() -> node.sealedUntilMs() > 590_000);
+    assertThat(node.gaps()).isEmpty();
+  }
+
   @Test
   void soIsItIfTheJournalFillsFirst() {
     begin(new Log(260_000, it -> sale(it, it == 259_999 ? 1_500 : it)));
@@ -104,7 +117,7 @@ class BacklogScanTest {
 
   @Test
   void manyStragglersShareLongerSlots() {
-    var stragglers = new Stragglers();
+    var stragglers = new Stragglers(0);
     LongStream.range(0, 50_000).forEach(it -> stragglers.add(0, it, it * 1000, null));
     stragglers.dropSaved((_, after) -> after <= 7, _ -> false);
     assertThat(stragglers.fromMs()).isEqualTo(4_000);

@@ -174,7 +174,10 @@ class TopicSourceTest {
 
   /** A minute has passed, and each partition is at offset 0. */
   static TestNode begun(String members, int partitions) {
-    var node = new TestNode(members);
+    return begun(new TestNode(members), partitions);
+  }
+
+  static TestNode begun(TestNode node, int partitions) {
     node.runUntil(60_000);
     node.feed(partitions, List.of());
     node.feed(
