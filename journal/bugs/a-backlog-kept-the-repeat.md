@@ -10,8 +10,10 @@ Found by a model that tested clients at 00813cf4.
 
 A strict merge by time was weighed and not built. It takes an entry of the journal for each change of partition. And when a post has no room for every partition, it would save only a few records of each post.
 
-**What is left.** The others still come up to 10 s past a partition that has halted, or for which the reader has no room: with over 48 partitions in a large backlog, or with messages of megabytes. Those limits were read from the code. `TopicBacklogTest.aRepeatWaitsForAPartitionThatThePostHadNoRoomFor` is expected to fail.
+**The rest of it.** At first the others still came up to 10 s past a partition that had halted, or for which the reader had no room: with over 48 partitions in a large backlog, or with messages of megabytes. The node now waits for any partition with more to read, and the empty parts are gone.
 
-**Tests.** The first three of `TopicBacklogTest`, and `TopicReadingTest.aPartitionWhoseMessagesHaveYetToComeHasAnEmptyPart`. No test covers the second question about the ends.
+So that this does not crawl, the reader shares each post among all partitions, and gives a partition twice what the node last took of it. If large messages fill its room, it drops those of the partitions that are furthest ahead, and fetches for the slowest. To have the node remember the ids of parts that it has not taken was weighed too, but takes heap for every partition.
+
+**Tests.** The first five of `TopicBacklogTest`, and in `TopicReadingTest`, `aPostHasRoomForEachOfManyPartitionsWithABacklog` and `theSlowestPartitionGetsRoomThoughTheOthersHaveFilledIt`. No test covers the second question about the ends.
 
 **Cost.** A map of each post's ids, which was not measured. While a transaction is open in one partition, newer records with ids in the others are posted again and again. No seal could have passed them.

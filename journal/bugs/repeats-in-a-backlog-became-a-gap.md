@@ -8,6 +8,8 @@ Found by a model that tested the fix of [an outage's backlog](an-outage-ended-be
 
 **Fix.** The scan keeps the ids of up to 100,000 such records, and stops waiting for one once its original is saved.
 
-**Tests.** `BacklogScanTest.butNotThatOfARepeat`.
+Beyond that many, or once the originals' ids had left the heap, the needless gap at first remained. Before it gives a second up, the node now looks for the kept ids in the journal. If it had no room for some, it scans again, and passes over the repeats of what it has saved meanwhile.
 
-**Cost, and what is left.** Those ids take up to 3 MB. Beyond that many, or once the originals' ids have left the heap, the needless gap remains.
+**Tests.** `BacklogScanTest.butNotThatOfARepeat` and `norThatOfRepeatsWhoseIdsHaveNoRoom`.
+
+**Cost.** Those ids take up to 3 MB. A backlog with more such repeats is scanned again at most once for each time that it fills the room for open epochs.

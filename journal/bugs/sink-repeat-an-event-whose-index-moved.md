@@ -22,7 +22,9 @@ A `met` verdict has no trigger, so the topic and the log are the same in both ca
 
 **What was tried.** In an epoch that was sealed again, each `met` of the topic was made to stand for one verdict with no equal trigger. The marked test then passed, and three other cases of `InstancesTest` failed, since the sink left out an alarm that may be another event's. It was taken back, because a lost alarm is worse than a repeated verdict.
 
-A fix needs a name for each event that survives a restore, in the journal, the verdict log and each verdict. Records without an `id` have none. That has not been built.
+**What is done instead.** Each verdict that the sink cannot place gets the header `obligo.may-repeat`: those of a topic's node, and of an epoch that was sealed again, up to the last epoch that the topic had from that node. Consumers for which a repeat does harm can set those aside. An event that was on time, and is late in the second reading, can fall beyond that epoch. `SinkHistoryTest.aVerdictWhoseEventMayHaveBeenMetAtAnotherIndexSaysSo` checks the header.
+
+So the proof holds for any sink, but not for any design. A fix needs a name for each event that survives a restore, in the journal, the verdict log and each verdict. Records without an `id` have none. That has not been built.
 
 The log itself still judges the time after the backup by the backup's rules, until a later change is applied again (restore-rules). The backup does not hold that change. A sink with `only` has not written
 the earlier `met`, and so writes the `broken` that the older rules give.
