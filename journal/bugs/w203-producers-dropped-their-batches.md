@@ -22,6 +22,8 @@
 | `max_lateness` as the length | Some set it to their lateness, and every restart of a broker would be a gap |
 | With `"cut"`, wait for a steady partition that falls silent | To take that for idleness is what the setting asks for. Each end of business would be a gap |
 
+The first version of the rule for holes would have made all the time of a healthy topic a gap, if a slow producer wrote it without keys: Kafka's partitioner then fills one partition for minutes, and moves on. A hole is now forgiven if another partition's run begins just where it does.
+
 **A stray time.** One record 50 s ahead moved its partition's watermark there, while the records behind it waited to be taken in step, and so were late. `CredibleTimes` counts a record no further than the node's clock, or than the records just after it. A second reading after a lost site still believes every time, since the lost journal may have.
 
 **Exact partitions.** Ticks with an `until` were not built. One producer that writes a partition in order, with a lateness of 0, already states its watermark in each record, and the offsets number them.

@@ -57,7 +57,10 @@ final class CursorTopic {
     List<CursorStamp> others = new ArrayList<>(history.stamp().stream().toList());
     verdicts.lastMessages().forEach(it -> CursorStamp.of(it).ifPresent(others::add));
     lastNumber =
-        Stream.concat(kept.stream(), others.stream()).mapToLong(CursorStamp::number).max().orElse(0);
+        Stream.concat(kept.stream(), others.stream())
+            .mapToLong(CursorStamp::number)
+            .max()
+            .orElse(0);
     if (last.isPresent() && kept.isEmpty()) {
       // A release without stamps wrote it, or an operator did.
       byte[] text = last.get().value();

@@ -95,7 +95,10 @@ final class MetadataClient implements AutoCloseable {
       long waitedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beganNanos);
       if (!fresh.isEmpty() && (waitedMs > patienceMs || isOver(awaited, fresh, waitedMs))) {
         Leaders leaders = Leaders.of(views.values(), fresh);
-        awaited = leaders.newest().partitions().isEmpty() ? leaders.newest().listed().keySet() : leaders.silent();
+        awaited =
+            leaders.newest().partitions().isEmpty()
+                ? leaders.newest().listed().keySet()
+                : leaders.silent();
         if (waitedMs > patienceMs || isOver(awaited, fresh, waitedMs)) {
           return leaders;
         }
@@ -118,7 +121,9 @@ final class MetadataClient implements AutoCloseable {
   /** The replicas, or all brokers until one knows of any. The views of others are dropped. */
   private List<Node> wanted() {
     Set<Integer> replicas = new HashSet<>();
-    views.values().forEach(view -> view.partitions().values().forEach(it -> replicas.addAll(it.all())));
+    views
+        .values()
+        .forEach(view -> view.partitions().values().forEach(it -> replicas.addAll(it.all())));
     if (replicas.isEmpty()) {
       replicas.addAll(addresses.keySet());
     }
@@ -155,7 +160,10 @@ final class MetadataClient implements AutoCloseable {
       return true;
     }
     BrokerView view = BrokerView.of(broker, answer);
-    view.listed().forEach((id, address) -> addresses.merge(id, address, (old, _) -> views.containsKey(id) ? old : address));
+    view.listed()
+        .forEach(
+            (id, address) ->
+                addresses.merge(id, address, (old, _) -> views.containsKey(id) ? old : address));
     if (seeds.remove(broker) != null) {
       client.close(response.destination());
       return true;

@@ -325,7 +325,8 @@ final class SinkHistory {
     byte[] json = JsonMapper.shared().writeValueAsBytes(value);
     var _ =
         producer.send(
-            new ProducerRecord<>(to.name(), 0, (origin.lineage + key).getBytes(UTF_8), json, List.of(headers)));
+            new ProducerRecord<>(
+                to.name(), 0, (origin.lineage + key).getBytes(UTF_8), json, List.of(headers)));
   }
 
   private List<Mark> newestFirst() {

@@ -70,7 +70,8 @@ final class SinkTopics {
     }
     short copies = (short) Math.max(usualCopies, holders.size());
     var wanted = new NewTopic(name, 1, copies).configs(settings);
-    return new Made(topic, await(admin.createTopics(List.of(wanted)).topicId(name)).toString(), true);
+    return new Made(
+        topic, await(admin.createTopics(List.of(wanted)).topicId(name)).toString(), true);
   }
 
   private void addCopies(String name, List<Integer> present) throws InterruptedException {

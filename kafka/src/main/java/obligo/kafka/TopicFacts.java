@@ -99,7 +99,8 @@ final class TopicFacts implements AutoCloseable {
         new TopicPost.Brokers(trouble, leaders.sumOfEpochs()),
         unwritable.isEmpty()
             ? brokers.doubt()
-            : "too few replicas are in sync for producers to write to the partitions " + unwritable);
+            : "too few replicas are in sync for producers to write to the partitions "
+                + unwritable);
   }
 
   /** Past any transaction that is open, so a consumer that has come so far waits for none. */

@@ -154,11 +154,7 @@ final class VerdictWriter implements Runnable {
             () -> new Operator(cluster.get()).get("/v1/status"));
     var bases = RuleBases.of(watcher::seats);
     return new SinkHistory(
-            topic,
-            names,
-            origin,
-            new Instances(scratch, resealed, bases, origin.first()),
-            producer);
+        topic, names, origin, new Instances(scratch, resealed, bases, origin.first()), producer);
   }
 
   private void resume(Output out, TrustedBrokers brokers) throws InterruptedException {
@@ -209,8 +205,7 @@ final class VerdictWriter implements Runnable {
             .toArray(LogPosition[]::new));
   }
 
-  private void copy(Cursor from, VerdictBlocks blocks, Output out)
-      throws InterruptedException {
+  private void copy(Cursor from, VerdictBlocks blocks, Output out) throws InterruptedException {
     long reportedNanos = System.nanoTime();
     long committedNanos = System.nanoTime();
     long markedNanos = System.nanoTime();
@@ -238,8 +233,7 @@ final class VerdictWriter implements Runnable {
     }
   }
 
-  private Cursor commit(Block first, VerdictBlocks more, Output out)
-      throws InterruptedException {
+  private Cursor commit(Block first, VerdictBlocks more, Output out) throws InterruptedException {
     long beganNanos = System.nanoTime();
     out.producer.beginTransaction();
     Cursor after = first.after();

@@ -204,7 +204,8 @@ class InstancesTest {
 
   @ParameterizedTest(name = "at {0} in epoch {1}: {2}")
   @CsvSource({"a, 4, false", "a, 5, true", "a, 7, false", "t, 2, true", "t, 7, false"})
-  void aVerdictMayRepeatOnlyWhereASourceHasJudgedItsEpochAgain(String node, long epoch, boolean may) {
+  void aVerdictMayRepeatOnlyWhereASourceHasJudgedItsEpochAgain(
+      String node, long epoch, boolean may) {
     written.add(Instances.Instance.of(line(node, 1, 6, "1 met")));
     assertThat(written.mayHaveThatOf(line(node, 1, epoch, "0 undecided x"))).isEqualTo(may);
   }

@@ -22,7 +22,8 @@ class LeadersTest {
 
   @Test
   void aLeadersOwnWordIsNotEnoughWhileAReplicaInSyncIsSilent() {
-    Leaders leaders = Leaders.of(List.of(view(1, OLD, ALL), view(2, OLD, ALL), view(3, OLD, ALL)), Set.of(1, 2));
+    Leaders leaders =
+        Leaders.of(List.of(view(1, OLD, ALL), view(2, OLD, ALL), view(3, OLD, ALL)), Set.of(1, 2));
     assertThat(leaders.silent()).containsExactly(3);
     assertThat(leaders.isSure()).isFalse();
   }
@@ -30,7 +31,8 @@ class LeadersTest {
   @Test
   void theLeaderSaysWhichReplicasAreInSync() {
     var now = new Leadership(ID, 4, 2);
-    assertThat(Leaders.of(List.of(view(1, now, ALL), view(2, now, List.of(2))), Set.of(2)).isSure()).isTrue();
+    assertThat(Leaders.of(List.of(view(1, now, ALL), view(2, now, List.of(2))), Set.of(2)).isSure())
+        .isTrue();
   }
 
   @Test
@@ -53,7 +55,8 @@ class LeadersTest {
   @Test
   void aFollowerThatIsBehindIsAvoidedButMisleadsNoProducer() {
     var now = new Leadership(ID, 5, 2);
-    var views = List.of(view(1, new Leadership(ID, 4, 3), ALL), view(2, now, OTHERS), view(3, now, OTHERS));
+    var views =
+        List.of(view(1, new Leadership(ID, 4, 3), ALL), view(2, now, OTHERS), view(3, now, OTHERS));
     Leaders leaders = Leaders.of(views, Set.copyOf(ALL));
     assertThat(leaders.deposed()).isEmpty();
     assertThat(leaders.current()).map(Node::id).isEqualTo(OTHERS);

@@ -97,7 +97,8 @@ final class BacklogScan {
     noteStragglers(read, cursor);
     ReadMessages before = cursor.mark.read();
     before = part.followsLoss() ? before.afterALeapTo(read.offsetAfter(0)) : before;
-    cursor.mark = new Mark(part.next(), false, part.leaderEpoch(), before.and(part.messages()), Rhythm.NONE);
+    cursor.mark =
+        new Mark(part.next(), false, part.leaderEpoch(), before.and(part.messages()), Rhythm.NONE);
     if (part.next() >= goal) {
       goals.remove(part.partition());
     }
@@ -166,7 +167,10 @@ final class BacklogScan {
         Math.max(stragglers.fromMs() + 1, live.frontiers().reachedByAll(Long.MAX_VALUE));
     List<Long> ends =
         IntStream.range(0, live.offsets().partitions())
-            .mapToObj(it -> goals.getOrDefault(it, cursors.containsKey(it) ? cursors.get(it).mark.offset() : 0))
+            .mapToObj(
+                it ->
+                    goals.getOrDefault(
+                        it, cursors.containsKey(it) ? cursors.get(it).mark.offset() : 0))
             .toList();
     long fromMs = unsavedFromMs;
     cursors.clear();

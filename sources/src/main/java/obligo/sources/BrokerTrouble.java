@@ -39,7 +39,8 @@ final class BrokerTrouble {
     boolean begins = !lasts;
     // Producers that double their pauses may have missed a shorter time between two outages.
     if (begins && (sinceMs == 0 || seenMs - untilMs > Math.min(untilMs - sinceMs, retryMs))) {
-      boolean wasWatched = nowMs - seenMs <= source.requireKafka().maxOutageMs() + REPORTED_WITHIN_MS;
+      boolean wasWatched =
+          nowMs - seenMs <= source.requireKafka().maxOutageMs() + REPORTED_WITHIN_MS;
       sinceMs = wasWatched ? seenMs : nowMs - REPORTED_WITHIN_MS;
       mayHaveHitProducers = false;
     }
@@ -63,7 +64,9 @@ final class BrokerTrouble {
     untilMs = Math.max(untilMs, byMs);
     mayHaveHitProducers |= wasElected;
     long latenessMs = source.timing().latenessMs();
-    return Optional.of(new LostTimes.Span(sinceMs - latenessMs, untilMs + source.timing().retryMs() + latenessMs))
+    return Optional.of(
+            new LostTimes.Span(
+                sinceMs - latenessMs, untilMs + source.timing().retryMs() + latenessMs))
         .filter(_ -> isAGap(source));
   }
 

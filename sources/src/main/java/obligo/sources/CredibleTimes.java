@@ -20,7 +20,12 @@ final class CredibleTimes {
    * @param hasMore whether other messages wait behind the part
    */
   CredibleTimes(
-      List<SourceRecord> records, long reachedMs, long believedUntilMs, boolean hasMore, Source source, long nowMs) {
+      List<SourceRecord> records,
+      long reachedMs,
+      long believedUntilMs,
+      boolean hasMore,
+      Source source,
+      long nowMs) {
     Source.Timing timing = source.timing();
     long leapMs = Math.max(timing.latenessMs(), SourceReport.MOST_LEAD_OF_A_CLOCK_MS);
     // A stray is saved early, and its id must still be known when its own time comes.
@@ -32,7 +37,8 @@ final class CredibleTimes {
       long timeMs = records.get(i).timeMs();
       timesMs[i] = Math.min(timeMs, nowMs + SourceReport.MOST_LEAD_OF_A_CLOCK_MS);
       if (beforeMs >= believedUntilMs && timeMs > beforeMs + leapMs) {
-        for (SourceRecord next : records.subList(i + 1, Math.min(timesMs.length, i + 1 + LOOK_AHEAD))) {
+        for (SourceRecord next :
+            records.subList(i + 1, Math.min(timesMs.length, i + 1 + LOOK_AHEAD))) {
           long leadMs = timeMs - next.timeMs();
           // The first may have been judged in an earlier post, and have set the partition's time.
           boolean isNew = next.timeMs() > beforeMs || (i == 0 && next.timeMs() == beforeMs);

@@ -56,7 +56,9 @@ final class Holes {
    */
   void posted(String writer, long[] timesMs, long untilMs, long clockMs, long nowMs) {
     if (writers.size() >= MOST_WRITERS && !writers.containsKey(writer)) {
-      writers.values().removeIf(it -> it.rhythm.reachedMs() < state.sealedUntilMs() && !it.rhythm.isSteady());
+      writers
+          .values()
+          .removeIf(it -> it.rhythm.reachedMs() < state.sealedUntilMs() && !it.rhythm.isSteady());
       if (writers.size() >= MOST_WRITERS) {
         return;
       }
@@ -89,7 +91,8 @@ final class Holes {
     }
     long statedMs = Math.max(newestMs, untilMs);
     if (statedMs > reachedMs) {
-      known.rhythm = known.rhythm.afterAStepTo(statedMs, Rhythm.isLive(statedMs, clockMs, latenessMs));
+      known.rhythm =
+          known.rhythm.afterAStepTo(statedMs, Rhythm.isLive(statedMs, clockMs, latenessMs));
       known.posts++;
     }
   }

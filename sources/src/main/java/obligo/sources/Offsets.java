@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 
@@ -20,9 +21,9 @@ import obligo.formats.ByteWriter;
  * left    = count (id count mark*)*          only beside the marks of all partitions
  * </pre>
  *
- * <p>Journals of versions 7 and 8 begin with "++", and lack the {@link BrokerTrouble} and each {@link
- * Rhythm}. Those of version 6 begin with "+", and end each mark at its leader epoch. Earlier ones
- * begin at the id, which is neither, and lack the leader epochs and {@code left}.
+ * <p>Journals of versions 7 and 8 begin with "++", and lack the {@link BrokerTrouble} and each
+ * {@link Rhythm}. Those of version 6 begin with "+", and end each mark at its leader epoch. Earlier
+ * ones begin at the id, which is neither, and lack the leader epochs and {@code left}.
  */
 final class Offsets {
   private static final String VERSION_6 = "+";
@@ -36,7 +37,11 @@ final class Offsets {
   record Mark(long offset, boolean hasLoss, int leaderEpoch, ReadMessages read, Rhythm rhythm) {
     private static Mark unreadAt(long offset, boolean hasLoss) {
       return new Mark(
-          offset, hasLoss, TopicPost.NO_LEADER_EPOCH, ReadMessages.unknownBefore(offset), Rhythm.NONE);
+          offset,
+          hasLoss,
+          TopicPost.NO_LEADER_EPOCH,
+          ReadMessages.unknownBefore(offset),
+          Rhythm.NONE);
     }
 
     private void write(ByteWriter out) {
@@ -54,7 +59,7 @@ final class Offsets {
           in.readBool(),
           version >= 6 ? in.readInt() - 1 : TopicPost.NO_LEADER_EPOCH,
           version >= 7 ? ReadMessages.read(in) : ReadMessages.unknownBefore(offset),
- version >= 9 ? Rhythm.read(in) : Rhythm.NONE);
+          version >= 9 ? Rhythm.read(in) : Rhythm.NONE);
     }
   }
 
@@ -107,8 +112,8 @@ final class Offsets {
     return trouble;
   }
 
-  boolean areAllSteady() {
-    return marks.stream().allMatch(it -> it.rhythm.isSteady());
+  Stream<Rhythm> rhythms() {
+    return marks.stream().map(Mark::rhythm);
   }
 
   String id() {

@@ -7,18 +7,23 @@ import java.util.List;
  * Follows one partition's {@link Rhythm} through some more of its times. A producer sends its
  * records in order, and keeps them through a short outage. So only a longer hole casts doubt, and
  * what is missing in it will not come.
+ *
+ * <p>A producer of records without keys fills one partition after another. So a hole casts no doubt
+ * if another partition woke up just as this one fell silent.
  */
 final class PartitionHoles {
   /** Times that are closer make one step, so that a burst does not wipe out the usual pause. */
   private static final long SHORTEST_STEP_MS = 100;
 
+  private final Offsets offsets;
   private final long safeMs;
   private final long latenessMs;
   private final List<LostTimes.Span> found = new ArrayList<>();
   private Rhythm rhythm;
 
-  PartitionHoles(Rhythm before, Source.Kafka kafka, long latenessMs) {
-    rhythm = before;
+  PartitionHoles(Offsets offsets, int partition, Source.Kafka kafka, long latenessMs) {
+    this.offsets = offsets;
+    rhythm = offsets.of(partition).rhythm();
     safeMs = kafka.maxOutageMs();
     this.latenessMs = latenessMs;
   }
@@ -43,12 +48,21 @@ final class PartitionHoles {
 
   private boolean leapsTo(long timeMs) {
     long holeMs = timeMs - rhythm.reachedMs();
-    boolean isLoss = rhythm.suggestsALoss(holeMs, safeMs);
+    boolean isLoss = rhythm.suggestsALoss(holeMs, safeMs) && !isTakenOver();
     if (isLoss) {
       found.add(new LostTimes.Span(rhythm.reachedMs() - latenessMs, timeMs));
     }
-    rhythm = isLoss || holeMs > rhythm.slackMs() ? rhythm.withoutItsRun() : rhythm;
+    if (isLoss || holeMs > Math.min(rhythm.slackMs(), Rhythm.STEADY_AFTER_MS)) {
+      rhythm = rhythm.withoutItsRun();
+    }
     return isLoss;
+  }
+
+  private boolean isTakenOver() {
+    return offsets
+        .rhythms()
+        .mapToLong(other -> other.runFromMs() - rhythm.reachedMs())
+        .anyMatch(afterMs -> afterMs > 0 && afterMs <= rhythm.slackMs());
   }
 
   Rhythm rhythm() {

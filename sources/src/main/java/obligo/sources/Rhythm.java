@@ -14,8 +14,9 @@ import obligo.formats.ByteWriter;
 record Rhythm(long reachedMs, long pauseMs, long runFromMs, long stepsOfRun) {
   static final Rhythm NONE = new Rhythm(0, 0, 0, 0);
 
+  static final long STEADY_AFTER_MS = 10_000;
+
   private static final int STEPS_OF_A_STEADY_RUN = 10;
-  private static final long STEADY_AFTER_MS = 10_000;
 
   /** A time is no history if it was written within the lateness and this. */
   private static final long MOST_DELAY_MS = 5000;
@@ -59,8 +60,7 @@ record Rhythm(long reachedMs, long pauseMs, long runFromMs, long stepsOfRun) {
   }
 
   void write(ByteWriter out) {
-    long runMs = Math.min(reachedMs - runFromMs, STEADY_AFTER_MS);
-    LongStream.of(reachedMs, pauseMs, runMs, stepsOfRun).forEach(out::writeVarint);
+    LongStream.of(reachedMs, pauseMs, reachedMs - runFromMs, stepsOfRun).forEach(out::writeVarint);
   }
 
   static Rhythm read(ByteReader in) {

@@ -103,7 +103,8 @@ record SourceJson(Json source, RuleSet rules) {
     if (!idle.equals("wait") && !idle.equals("cut")) {
       throw source.get("idle").bad("must be \"wait\" or \"cut\"");
     }
-    return new Source.Kafka(Topic.read(source), idle.equals("cut"), duration("max_outage", USUAL_MAX_OUTAGE_MS));
+    return new Source.Kafka(
+        Topic.read(source), idle.equals("cut"), duration("max_outage", USUAL_MAX_OUTAGE_MS));
   }
 
   /** Were it ignored, a misspelt "id" would let every repeat in. */

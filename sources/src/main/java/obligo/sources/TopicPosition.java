@@ -19,5 +19,6 @@ public record TopicPosition(long nowMs, String id, List<Partition> partitions) {
    * @param waits whether its next message would not be taken now
    * @param reachedMs its greatest time so far. The others may have to wait for the least
    */
-  public record Partition(long offset, int leaderEpoch, ReadMessages read, boolean waits, long reachedMs) {}
+  public record Partition(
+      long offset, int leaderEpoch, ReadMessages read, boolean waits, long reachedMs) {}
 }

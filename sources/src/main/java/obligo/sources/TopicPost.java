@@ -120,7 +120,16 @@ public record TopicPost(
       long keptFromMs,
       List<Long> ends,
       List<Part> parts) {
-    this(problem, knownId, topic, Brokers.WELL, answeredAfterMs, watchedForMs, keptFromMs, ends, parts);
+    this(
+        problem,
+        knownId,
+        topic,
+        Brokers.WELL,
+        answeredAfterMs,
+        watchedForMs,
+        keptFromMs,
+        ends,
+        parts);
   }
 
   /** One that only asks for the position. */
@@ -183,7 +192,8 @@ public record TopicPost(
     var topic = new Description(name, id, partitions, in.readBool());
     var brokers =
         new Brokers(
-            Trouble.values()[in.readBelow(Trouble.values().length)], in.readAtMost(Long.MAX_VALUE - 1));
+            Trouble.values()[in.readBelow(Trouble.values().length)],
+            in.readAtMost(Long.MAX_VALUE - 1));
     long answeredAfterMs = in.readAtMost(Long.MAX_VALUE);
     long watchedForMs = in.readAtMost(Long.MAX_VALUE / 2);
     long keptFromMs = in.readAtMost(Long.MAX_VALUE);

@@ -140,7 +140,12 @@ public final class TopicSource {
     if (trouble != TopicPost.Trouble.NONE
         && offsets
             .trouble()
-            .note(trouble, offsets.areAllSteady(), context.source(), outages.lastSeenMs(), nowMs)) {
+            .note(
+                trouble,
+                offsets.rhythms().allMatch(Rhythm::isSteady),
+                context.source(),
+                outages.lastSeenMs(),
+                nowMs)) {
       journal.accept(live.noteOffsets(List.of(), nowMs));
     }
   }
@@ -170,7 +175,8 @@ public final class TopicSource {
 
   private void endOutages(List<Long> ends, boolean hasRoom) {
     // Records with ids do not pass a partition that has halted.
-    long horizonMs = flaws.keySet().stream().mapToLong(this::greatestMs).reduce(horizonMs(), Math::min);
+    long horizonMs =
+        flaws.keySet().stream().mapToLong(this::greatestMs).reduce(horizonMs(), Math::min);
     outages
         .noteReading(
             ends,
@@ -215,7 +221,8 @@ public final class TopicSource {
   private FirstCopies firstCopies(List<Progress> parts, List<Long> ends) {
     Map<Integer, Progress> current = new TreeMap<>();
     for (Progress it : parts) {
-      if (offsets.of(it.part.partition()).offset() == it.part.from() && !second.holdsUp(it.writer)) {
+      if (offsets.of(it.part.partition()).offset() == it.part.from()
+          && !second.holdsUp(it.writer)) {
         current.put(it.part.partition(), it);
       }
     }
@@ -232,7 +239,8 @@ public final class TopicSource {
         seenUntilMs = Math.min(seenUntilMs, Math.max(seenMs, greatestMs(number)));
       }
     }
-    return new FirstCopies(current.values().stream().map(it -> it.read).toList(), offsets, seenUntilMs);
+    return new FirstCopies(
+        current.values().stream().map(it -> it.read).toList(), offsets, seenUntilMs);
   }
 
   private boolean isHeldUp(int partition, long horizonMs) {
@@ -286,7 +294,11 @@ public final class TopicSource {
           scan.isUnderWay() ? !scan.wants(number) : sealsLag || isHeldUp(number, horizonMs);
       partitions.add(
           new TopicPosition.Partition(
-              mark.offset(), mark.leaderEpoch(), mark.read(), isPaused || waits, greatestMs(number)));
+              mark.offset(),
+              mark.leaderEpoch(),
+              mark.read(),
+              isPaused || waits,
+              greatestMs(number)));
     }
     return new TopicPosition(nowMs, offsets.id(), partitions);
   }
@@ -301,7 +313,9 @@ public final class TopicSource {
     ReadMessages read = flaws.remove(partition).ifSkipped;
     Mark halted = offsets.of(partition);
     offsets.set(
-        partition, new Mark(offset + 1, asGap || halted.hasLoss(), halted.leaderEpoch(), read, halted.rhythm()));
+        partition,
+        new Mark(
+            offset + 1, asGap || halted.hasLoss(), halted.leaderEpoch(), read, halted.rhythm()));
     lastLossMs = asGap ? nowMs : lastLossMs;
     journal.accept(live.noteOffsets(List.of(Integer.toString(partition)), nowMs));
   }
@@ -440,7 +454,12 @@ public final class TopicSource {
       boolean hasMore = part.partition() < ends.size() && part.next() < ends.get(part.partition());
       credible =
           new CredibleTimes(
-              read.records(), greatestMs(part.partition()), second.believedUntilMs(), hasMore, context.source(), nowMs);
+              read.records(),
+              greatestMs(part.partition()),
+              second.believedUntilMs(),
+              hasMore,
+              context.source(),
+              nowMs);
     }
 
     /** Returns whether it got any further. */
@@ -505,7 +524,7 @@ public final class TopicSource {
               hasLoss && lostUntilMs.isEmpty(),
               read.leaderEpochAfter(end),
               readBefore(isLossNew).and(part.messages().subList(taken, end)),
- holes.rhythm());
+              holes.rhythm());
       long reachedMs = reachedMs();
       if (mark.equals(offsets.of(part.partition()))
           && Math.max(nextMs, idleAtMs) <= greatestMs(part.partition())) {
@@ -530,9 +549,7 @@ public final class TopicSource {
     private PartitionHoles holesUpTo(int index, long idleAtMs, long nowMs) {
       var holes =
           new PartitionHoles(
-              offsets.of(part.partition()).rhythm(),
-              context.source().requireKafka(),
-              live.latenessMs());
+              offsets, part.partition(), context.source().requireKafka(), live.latenessMs());
       for (int i = taken; i <= index && i < credible.known(); i++) {
         holes.wrote(credible.of(i), part.messages().get(i).timestampMs(), nowMs);
       }

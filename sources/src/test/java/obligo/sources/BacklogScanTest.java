@@ -72,7 +72,9 @@ class BacklogScanTest {
   @CsvSource({"4000, 1", "1000, 1500"})
   void norThatOfRepeatsWhoseIdsHaveNoRoom(long first, long repeats) {
     LongFunction<String> original = it -> sale(it, it * 100);
-    logs = List.of(new Log(6_000 + repeats, it -> original.apply(it < 6_000 ? it : first + it - 6_000)));
+    logs =
+        List.of(
+            new Log(6_000 + repeats, it -> original.apply(it < 6_000 ? it : first + it - 6_000)));
     node = begun(new TestNode(TOPIC + ", 'repeats_within': '2h'", 100_000, EpochLimits.NONE), 1);
     node.failOverFor(86_400_000);
     readUntil(() -> node.sealedUntilMs() > 590_000);

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import obligo.sources.TopicPost.Brokers;
 import obligo.sources.TopicPost.Description;
 import obligo.sources.TopicPost.Message;
@@ -31,8 +32,14 @@ class DroppedRecordsTest {
   private long epochs;
 
   @ParameterizedTest(name = "{0} for {1} s: {2}")
-  @CsvSource({"SILENCE, 150, true", "UNWRITABLE, 150, true", "SILENCE, 30, false", "UNWRITABLE, 30, false"})
-  void aLongOutageIsAGapThoughItsTopicIsWrittenSeldom(Trouble trouble, long seconds, boolean isAGap) {
+  @CsvSource({
+    "SILENCE, 150, true",
+    "UNWRITABLE, 150, true",
+    "SILENCE, 30, false",
+    "UNWRITABLE, 30, false"
+  })
+  void aLongOutageIsAGapThoughItsTopicIsWrittenSeldom(
+      Trouble trouble, long seconds, boolean isAGap) {
     begin(CUT);
     readUntil(100_000, 0);
     failUntil(100_000 + 1000 * seconds, trouble);
@@ -126,6 +133,32 @@ class DroppedRecordsTest {
     assertThat(node.gaps()).isEmpty();
   }
 
+  @ParameterizedTest(name = "all read at once: {0}")
+  @ValueSource(booleans = {false, true})
+  void norHasOneWhoseProducerFillsOnePartitionAfterAnother(boolean isABacklog) {
+    node = begun(TOPIC, 3);
+    List<List<Message>> logs = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    for (long second = 60; second < 3_000; second++) {
+      List<Message> its = logs.get((int) (second / 400 % 3));
+      its.add(tick(its.size(), 1000 * second));
+      node.runUntil(1000 * second);
+      if (!isABacklog || second > 2_990) {
+        var at = node.topic().position(node.clock()).partitions();
+        node.feed(
+            3,
+            IntStream.range(0, 3)
+                .mapToObj(it -> unread(it, at.get(it).offset(), logs.get(it)))
+                .toList());
+      }
+    }
+    assertThat(node.sealedUntilMs()).isGreaterThan(2_300_000);
+    assertThat(node.gaps()).isEmpty();
+  }
+
+  private static Part unread(int partition, long from, List<Message> all) {
+    return new Part(partition, from, all.size(), 0, false, 0, all.subList((int) from, all.size()));
+  }
+
   @Test
   void norHasOneThatIsCutWhenItIsSeenToFallIdle() {
     begin(CUT);
@@ -161,7 +194,8 @@ class DroppedRecordsTest {
     List<String> other = List.of(sale(4, 55_000), record("tick", 0, 60_000));
     for (int post = 0; post < 3; post++) {
       var at = node.topic().position(node.clock()).partitions();
-      node.feed(2, List.of(rest(0, at.get(0).offset(), strayed), rest(1, at.get(1).offset(), other)));
+      node.feed(
+          2, List.of(rest(0, at.get(0).offset(), strayed), rest(1, at.get(1).offset(), other)));
       node.runUntil(node.nowMs + 500);
     }
     assertThat(node.sealedUntilMs()).isEqualTo(54_000);
@@ -187,7 +221,8 @@ class DroppedRecordsTest {
     } else {
       assertThat(node.gaps().getFirst()).isBetween(96_000L, 98_000L);
       assertThat(node.gaps().getLast()).isBetween(untilMs, untilMs + 13_000);
-      assertThat(node.gaps()).hasSize((int) (node.gaps().getLast() - node.gaps().getFirst()) / 100 + 1);
+      assertThat(node.gaps())
+          .hasSize((int) (node.gaps().getLast() - node.gaps().getFirst()) / 100 + 1);
     }
   }
 
@@ -198,9 +233,13 @@ class DroppedRecordsTest {
 
   private void writeTicks(long fromMs, long untilMs) {
     for (long timeMs = fromMs; timeMs <= untilMs; timeMs += 1000) {
-      byte[] value = part(0, 0, List.of(record("tick", 0, timeMs))).messages().getFirst().value();
-      log.add(new Message(log.size(), 0, Shop.NOON_MS + timeMs, false, value));
+      log.add(tick(log.size(), timeMs));
     }
+  }
+
+  private static Message tick(long offset, long timeMs) {
+    byte[] value = part(0, 0, List.of(record("tick", 0, timeMs))).messages().getFirst().value();
+    return new Message(offset, 0, Shop.NOON_MS + timeMs, false, value);
   }
 
   private void failUntil(long timeMs, Trouble trouble) {

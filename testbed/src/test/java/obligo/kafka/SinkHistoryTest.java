@@ -200,7 +200,10 @@ class SinkHistoryTest {
   }
 
   private static byte[] line(String members) {
-    return "{'rule':'r','node':'t','epoch':4,%s}".formatted(members).replace('\'', '"').getBytes(UTF_8);
+    return "{'rule':'r','node':'t','epoch':4,%s}"
+        .formatted(members)
+        .replace('\'', '"')
+        .getBytes(UTF_8);
   }
 
   private static SinkHistory history(

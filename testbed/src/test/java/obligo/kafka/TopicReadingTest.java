@@ -425,8 +425,7 @@ class TopicReadingTest {
   }
 
   /** The node stays at one position. */
-  static TopicPost awaitPost(
-      TopicReading reading, Partition saved, Predicate<TopicPost> isAwaited)
+  static TopicPost awaitPost(TopicReading reading, Partition saved, Predicate<TopicPost> isAwaited)
       throws InterruptedException {
     for (String id = ""; ; ) {
       TopicPost post = reading.next(new TopicPosition(1, id, List.of(saved)), "");

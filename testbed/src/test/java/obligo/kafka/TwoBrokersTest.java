@@ -61,7 +61,8 @@ class TwoBrokersTest {
 
   @Test
   @Order(1)
-  void aSinksOwnTopicsHaveAsManyCopiesAsItsVerdictsThoughAnEarlierReleaseMadeThem() throws Exception {
+  void aSinksOwnTopicsHaveAsManyCopiesAsItsVerdictsThoughAnEarlierReleaseMadeThem()
+      throws Exception {
     create("alarms", 1, 2);
     create("alarms.cursor", 2);
     var topics = new SinkTopics(new WrittenTopic(clients("alarms"), first.admin(), "alarms"));
@@ -82,7 +83,10 @@ class TwoBrokersTest {
       link.cut();
       await(() -> partitionOf("sales").leader().id() == 1);
       write();
-      assertThatThrownBy(() -> postAt(stuck, TopicReadingTest.position(1, 0), it -> it.ends().equals(List.of(1L))))
+      assertThatThrownBy(
+              () ->
+                  postAt(
+                      stuck, TopicReadingTest.position(1, 0), it -> it.ends().equals(List.of(1L))))
           .isInstanceOf(TrustedBrokers.Deposed.class)
           .hasMessageContaining("the brokers [2] act as leaders");
     }
@@ -103,7 +107,11 @@ class TwoBrokersTest {
   }
 
   private void create(String topic, Integer... holders) throws Exception {
-    first.admin().createTopics(List.of(new NewTopic(topic, Map.of(0, List.of(holders))))).all().get();
+    first
+        .admin()
+        .createTopics(List.of(new NewTopic(topic, Map.of(0, List.of(holders)))))
+        .all()
+        .get();
     for (Broker each : List.of(first, second)) {
       await(() -> each.admin().listTopics().names().get().contains(topic));
     }
@@ -112,7 +120,15 @@ class TwoBrokersTest {
   private TopicPartitionInfo partitionOf(String topic) throws Exception {
     try (var admin = first.newAdmin()) {
       await(() -> admin.listTopics().names().get().contains(topic));
-      return admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).partitions().getFirst();
+      return admin
+          .describeTopics(List.of(topic))
+          .allTopicNames()
+          .get()
+          .values()
+          .iterator()
+          .next()
+          .partitions()
+          .getFirst();
     }
   }
 

@@ -77,11 +77,10 @@ public final class Broker implements AutoCloseable {
       Files.copy(folder.resolveSibling("broker/keys.p12"), folder.resolve("keys.p12"));
     }
     Files.writeString(
-        folder.resolve("hosts"), (id == 1 ? "127.0.0.1" : SECONDS_WAY) + " controller\n127.0.0.1 localhost\n");
+        folder.resolve("hosts"),
+        (id == 1 ? "127.0.0.1" : SECONDS_WAY) + " controller\n127.0.0.1 localhost\n");
     Files.writeString(folder.resolve("server.properties"), settings(id));
-    run(
-        java(),
-        "kafka.tools.StorageTool format -c server.properties --cluster-id=" + clusterId);
+    run(java(), "kafka.tools.StorageTool format -c server.properties --cluster-id=" + clusterId);
     process = spawn(java(), "kafka.Kafka server.properties");
     admin = newAdmin();
   }
@@ -118,7 +117,7 @@ public final class Broker implements AutoCloseable {
             id == 1 ? "broker,controller" : "broker",
             id,
             id == 1 ? ",CONTROLLER://127.0.0.1:" + controllerPort : "",
- id == 1 ? ",CONTROLLER://controller:" + controllerPort : "");
+            id == 1 ? ",CONTROLLER://controller:" + controllerPort : "");
   }
 
   /** The text of a file for {@code sources.json} to name. */
