@@ -1,11 +1,14 @@
 """Posts events to an Obligo cluster, and reads its verdicts. It needs only the standard library."""
 
+import collections
+import concurrent.futures
 import contextlib
 import datetime
 import decimal
 import http.client
 import json
 import logging
+import math
 import pathlib
 import re
 import ssl
@@ -15,7 +18,7 @@ import urllib.error
 import urllib.parse
 import urllib.request
 import uuid
-from typing import Iterator, Optional
+from typing import Any, Iterable, Iterator, NamedTuple, Optional
 
 _TRY_AGAIN = (408, 429, 500, 502, 503, 504)
 _PAUSE_S = 0.2
@@ -29,14 +32,21 @@ _HELD_UP_S = 0.5
 # A process answers within 6 s, and then reports a read's progress every 2 s.
 _READ_TIMEOUT_S = 10
 
+_POST_BYTES = 1 << 20
+_BUFFER_BYTES = 64 << 20
+_UNIX_EPOCH = datetime.datetime.fromtimestamp(0, datetime.timezone.utc)
+_MICROSECOND = datetime.timedelta(microseconds=1)
+_DIGITS_BELOW_MICROSECONDS = {"s": -6, "ms": -3, "us": 0, "ns": 3}
+
 _LOG = logging.getLogger("obligo")
 
 
 class Refused(Exception):
     """The cluster has refused a request, and sending it again cannot help."""
 
-    def __init__(self, status, detail):
+    def __init__(self, status, detail, problem=None):
         super().__init__(f"{status}: {detail}")
+        self.problem = problem or {}
         self.status = status
         self.detail = detail
 
@@ -66,20 +76,22 @@ class Client:
         it is in doubt, with a key by which the source knows the repeat. With `last`, the writer will post
         no more, so a source of "any" stops waiting for it.
         """
-        path = f"/v1/nodes/{urllib.parse.quote(node, safe='')}/events"
-        body = "".join(json.dumps(record, default=_text) + "\n" for record in records).encode()
-        query = {"writer": writer, "until": None if body else datetime.datetime.now(datetime.timezone.utc)}
+        body = _lines(records)
+        query = {"writer": writer, "until": None if body else _now()}
         query["last"] = "true" if last else None
         key = {"Idempotency-Key": str(uuid.uuid4())}
         deadline = time.monotonic() + self._patience
         with self._in_order((node, writer), deadline):
-            while True:
-                turn = self._turn
-                try:
-                    with self._open(turn, path, query, body, _POST_TIMEOUT_S, **key) as answer:
-                        return json.load(answer)
-                except (OSError, http.client.HTTPException) as failure:
-                    self._move_on(turn, failure, deadline)
+            return self._ask(_path(node, "events"), query, body, deadline, **key)
+
+    def _ask(self, path: str, query: dict, body: Optional[bytes], deadline: float, **headers: str) -> dict:
+        while True:
+            turn = self._turn
+            try:
+                with self._open(turn, path, query, body, _POST_TIMEOUT_S, **headers) as answer:
+                    return json.load(answer)
+            except (OSError, http.client.HTTPException) as failure:
+                self._move_on(turn, failure, deadline)
 
     @contextlib.contextmanager
     def _in_order(self, sender: tuple, deadline: float) -> Iterator[None]:
@@ -137,11 +149,13 @@ class Client:
         except urllib.error.HTTPError as problem:
             with problem:
                 detail = problem.read().decode()
+            members = {}
             if problem.headers.get_content_type() == "application/problem+json":
-                detail = json.loads(detail)["detail"]
+                members = json.loads(detail)
+                detail = members["detail"]
             if problem.code in _TRY_AGAIN:
                 raise ConnectionError(f"{problem.code}: {detail}") from None
-            raise Refused(problem.code, detail) from None
+            raise Refused(problem.code, detail, members) from None
 
     def _move_on(self, turn, failure, deadline):
         if time.monotonic() > deadline:
@@ -149,6 +163,218 @@ class Client:
         # Threads that fail at one process all move on to the same next one.
         self._turn = max(self._turn, turn + 1)
         time.sleep(_PAUSE_S)
+
+
+class Writer:
+    """One writer of an exact source, for records that already have their times. Threads may share it.
+
+    It begins where the node says that the writer stands. `until` is the writer's last saved promise, or None.
+    """
+
+    def __init__(self, client: Client, node: str, name: str):
+        self._client, self._node, self._name = client, node, name
+        self._lock = threading.Lock()
+        self._stand_at(client._ask(_path(node, "writers", name), {}, None, time.monotonic() + client._patience))
+
+    def _stand_at(self, position: dict) -> None:
+        self._next: int = position["next"]
+        self.until: Optional[datetime.datetime] = position["until"] and _parse_time(position["until"])
+
+    def post(self, records: Iterable[dict], until: datetime.datetime, gap: bool = False, last: bool = False) -> dict:
+        """Saves the records, and promises that no later post has one before `until`. It tries until it has an answer.
+
+        `gap` says that records since the last promise may be lost. `last` ends the writer for good.
+        """
+        return self._post(_lines(records), until, gap, last)
+
+    def _post(self, body: bytes, until: datetime.datetime, gap: bool, last: bool = False) -> dict:
+        if until.utcoffset() is None:
+            raise ValueError("until needs a time zone")
+        with self._lock:
+            query = {"writer": self._name, "seq": self._next, "until": until}
+            query.update({flag: "true" for flag, is_set in (("gap", gap), ("last", last)) if is_set})
+            while True:
+                try:
+                    counts = self._client._ask(_path(self._node, "events"), query, body, time.monotonic() + self._client._patience)
+                except Unavailable as failure:
+                    # To give up would leave it unknown whether this number is taken.
+                    _LOG.warning("writer %s of %s goes on trying: %s", self._name, self._node, failure)
+                    continue
+                self._next += 1
+                self.until = max(until, self.until or until)
+                return counts
+
+
+class _Write(NamedTuple):
+    body: bytes
+    at: datetime.datetime
+    saved: concurrent.futures.Future
+
+
+class WallClockWriter:
+    """One writer of an exact source, which gives each record the present time. Threads may share it.
+
+    A thread of its own posts the records, and says every `heartbeat` seconds that time has passed. Any time
+    whose records it may have lost is a gap. `time_key` and `unit` are as the source's "time" and "unit".
+    """
+
+    def __init__(self, client: Client, node: str, name: str, time_key: str = "ts", unit: Optional[str] = None, heartbeat: float = 0.2):
+        if unit is not None and unit not in _DIGITS_BELOW_MICROSECONDS:
+            raise ValueError(f"unit must be None or one of {', '.join(_DIGITS_BELOW_MICROSECONDS)}")
+        self._writer = Writer(client, node, name)
+        self._time_key, self._unit, self._heartbeat = time_key, unit, heartbeat
+        self._changed = threading.Condition()
+        self._waiting: collections.deque = collections.deque()
+        self._waiting_bytes = 0
+        self._latest = self._writer.until or _UNIX_EPOCH
+        self._is_open = True
+        self._failure: Optional[BaseException] = None
+        self._has_posted = False
+        # Records up to this time may be lost. Nobody knows what an earlier run had yet to send.
+        self._lost_until = self._writer.until and self._tick()
+        self._save(b"", self._tick())
+        self._thread = threading.Thread(target=self._run, name=f"obligo-writer-{name}", daemon=True)
+        self._thread.start()
+
+    def __enter__(self) -> "WallClockWriter":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def write(self, *records: dict) -> concurrent.futures.Future:
+        """Gives the records one time. The future completes once they are saved, or with `Refused`.
+
+        It waits while 64 MiB are unsaved.
+        """
+        with self._changed:
+            self._changed.wait_for(lambda: self._waiting_bytes < _BUFFER_BYTES or not self._is_open)
+            if not self._is_open:
+                raise self._failure or ValueError("the writer is closed")
+            at = self._tick()
+            stamp = {self._time_key: self._spelling(at)}
+            try:
+                return self._add(_lines({**record, **stamp} for record in records), at)
+            except Exception:
+                self._lose(at)
+                raise
+
+    def close(self) -> None:
+        """Waits until all is saved, or raises `Unavailable` after the client's patience."""
+        with self._changed:
+            if self._is_open:
+                self._add(b"", self._tick())
+            self._is_open = False
+            self._changed.notify_all()
+        self._thread.join(min(self._writer._client._patience, threading.TIMEOUT_MAX))
+        if self._thread.is_alive():
+            raise Unavailable("some records are not saved yet")
+        if self._failure:
+            raise self._failure
+
+    def _tick(self) -> datetime.datetime:
+        """The present time, which never goes back."""
+        self._latest = max(_now(), self._latest + _MICROSECOND)
+        return self._latest
+
+    def _spelling(self, at: datetime.datetime) -> Any:
+        if self._unit is None:
+            return at
+        return decimal.Decimal(f"{(at - _UNIX_EPOCH) // _MICROSECOND}e{_DIGITS_BELOW_MICROSECONDS[self._unit]}")
+
+    def _add(self, body: bytes, at: datetime.datetime) -> concurrent.futures.Future:
+        saved: concurrent.futures.Future = concurrent.futures.Future()
+        saved.set_running_or_notify_cancel()
+        self._waiting.append(_Write(body, at, saved))
+        self._waiting_bytes += len(body)
+        self._changed.notify_all()
+        return saved
+
+    def _lose(self, at: datetime.datetime) -> None:
+        with self._changed:
+            self._lost_until = max(at, self._lost_until or at)
+
+    def _run(self) -> None:
+        writes: list = []
+        try:
+            while writes := self._take():
+                self._send(writes)
+        except BaseException as failure:
+            _LOG.error("writer %s has stopped: %s", self._writer._name, failure)
+            with self._changed:
+                self._failure, self._is_open = failure, False
+                writes += self._waiting
+                self._changed.notify_all()
+            for write in writes:
+                if not write.saved.done():
+                    write.saved.set_exception(failure)
+
+    def _take(self) -> list:
+        """The writes of the next post. There are none only once it is closed."""
+        with self._changed:
+            if not self._changed.wait_for(lambda: self._waiting or not self._is_open, self._heartbeat):
+                self._add(b"", self._tick())
+            writes, size = [], 0
+            while self._waiting and size < _POST_BYTES:
+                writes.append(self._waiting.popleft())
+                size += len(writes[-1].body)
+            self._waiting_bytes -= size
+            self._changed.notify_all()
+            return writes
+
+    def _send(self, writes: list) -> None:
+        """A refused post is halved until the write at fault is alone, so that the others are saved."""
+        body = b"".join(write.body for write in writes)
+        try:
+            self._save(body, writes[-1].at)
+        except Refused as refusal:
+            is_in_turn = refusal.status == 409 and refusal.problem.get("next") == self._writer._next and not refusal.problem.get("ended")
+            if not body or not (refusal.status in (400, 413) or is_in_turn):
+                raise
+            if len(writes) > 1:
+                self._send(writes[: len(writes) // 2])
+                self._send(writes[len(writes) // 2 :])
+            else:
+                _LOG.warning("writer %s leaves a gap for records that were refused: %s", self._writer._name, refusal)
+                self._lose(writes[0].at)
+                writes[0].saved.set_exception(refusal)
+            return
+        for write in writes:
+            write.saved.set_result(None)
+
+    def _save(self, body: bytes, until: datetime.datetime) -> None:
+        writer = self._writer
+        while True:
+            try:
+                writer._post(body, until, gap=self._lost_until is not None and (writer.until or until) <= self._lost_until)
+                self._has_posted = True
+                return
+            except Refused as refusal:
+                # The node has lost posts, as in a restore; or the last post of an earlier run has only just been saved.
+                saved = refusal.problem.get("next", writer._next)
+                if saved == writer._next or (saved > writer._next and self._has_posted):
+                    raise
+                writer._stand_at(refusal.problem)
+                self._lose(until)
+
+
+def _now() -> datetime.datetime:
+    return datetime.datetime.now(datetime.timezone.utc)
+
+
+def _parse_time(text: str) -> datetime.datetime:
+    """Rounds up to a microsecond, so that a record of that time is not before it."""
+    whole, _, fraction = text.rstrip("Z").partition(".")
+    microseconds = math.ceil(decimal.Decimal(f"0.{fraction}0e6"))
+    return datetime.datetime.fromisoformat(whole + "+00:00") + microseconds * _MICROSECOND
+
+
+def _path(node: str, *rest: str) -> str:
+    return "/v1/nodes/" + "/".join(urllib.parse.quote(part, safe="") for part in (node, *rest))
+
+
+def _lines(records: Iterable[dict]) -> bytes:
+    return "".join(json.dumps(record, default=_text) + "\n" for record in records).encode()
 
 
 def _trusting(ca_file: Optional[str]) -> ssl.SSLContext:

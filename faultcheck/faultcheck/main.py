@@ -71,8 +71,8 @@ def parse_options():
     option("--money", type=int, default=0, metavar="RATE", help="add this many sales a second, under rules of sums, order and sagas")
     option("--random-rules", type=int, default=0, metavar="RATE", help="add 66 rules that the seed draws, and this many events a second")
     option("--bursts", type=int, default=0, metavar="PAYMENTS", help="add this many at once, about every 5 s, at nodes marked busy")
-    option("--sources", choices=["http", "keyed", "kafka"], help="post plain JSON records in place of batches. kafka: settlement nodes read topics. "
-           "keyed: their records have no ids, and one writer of a region posts seldom")
+    option("--sources", choices=["http", "keyed", "exact", "kafka"], help="post plain JSON records in place of batches. kafka: settlement nodes read topics. "
+           "keyed: their records have no ids, and one writer of a region posts seldom. exact: writers number their posts, and state `until`")
     option("--first-epoch", type=int, default=0)
     option("--days-old", type=int, default=0, help="the ledgers first seal so many days of empty epochs. The global rules are left out")
     option("--sites", type=int, default=1, help="each has a partition of the log")
@@ -132,8 +132,10 @@ def parse_options():
 
 
 def kinds_of_source(options):
-    """One region takes posts from any writer, and so seals by the clock."""
+    """One region takes posts from any writer, and so seals by the clock, unless all writers are exact."""
     groups = topology(options.nodes)["groups"]
+    if options.sources == "exact":
+        return dict.fromkeys([*groups["regions"], *groups["settlement"]], "exact")
     of_a_topic = "cut" if options.scenario == "kafka-cut" else "kafka"
     of_settlement = {"kafka": of_a_topic, "keyed": "keyed"}.get(options.sources, "named")
     kinds = {**dict.fromkeys(groups["regions"], "named"), **dict.fromkeys(groups["settlement"], of_settlement)}
@@ -211,7 +213,7 @@ def run_here(options, folder):
     if options.timed:
         recorder.write("timed")
     cluster = Cluster(options.obligo, deployment, hosts, recorder, options.as_machines, options.crowded, options.released)
-    driver_type = HostileDriver if options.scenario in ATTACKS else {None: Driver, "http": SourceDriver, "keyed": SourceDriver, "kafka": KafkaDriver}[options.sources]
+    driver_type = HostileDriver if options.scenario in ATTACKS else {None: Driver, "kafka": KafkaDriver}.get(options.sources, SourceDriver)
     nemesis_type = next(nemesis for scenarios, nemesis in NEMESES if options.scenario in scenarios)
     driver = driver_type(deployment, recorder, options.seed, options.rate, options.change_rules, options.explain, options.rivals, options.lean)
     try:

@@ -106,7 +106,7 @@ class Business:
     rule_seed: int = 0
     loans: int = 0
     money: int = 0
-    sources: dict = field(default_factory=dict)  # node -> "named", "keyed" (the same with no ids), "any", "seldom" (the same with a seldom writer) or one of TOPIC_KINDS
+    sources: dict = field(default_factory=dict)  # node -> "exact", "named", "keyed" (the same with no ids), "any", "seldom" (the same with a seldom writer) or one of TOPIC_KINDS
     grows: bool = False
     age: int = 0  # the empty epochs before the first. Rules of every epoch would have too many instances in them
 

@@ -9,6 +9,8 @@ import threading
 import time
 from dataclasses import replace
 from datetime import datetime, timedelta, timezone
+from typing import Optional
+from urllib.parse import urlencode
 
 from .delay_checks import GRACE_S
 from .driver import Driver
@@ -31,20 +33,28 @@ def present_epoch():
 
 
 def lateness_us(kind: str) -> int:
+    """An exact source has none, but its writers take as long to pass an epoch."""
     return CUT_LATENESS_US if kind == "cut" else LATENESS_US
 
 
 def source_settings(node, kind):
-    common = {"at": node, "type": "/meta/name", "fields": "/data", "time": "/meta/at", "lateness": f"{lateness_us(kind) // 1000}ms", "states": "off"}
+    common = {"at": node, "type": "/meta/name", "fields": "/data", "time": "/meta/at", "states": "off"}
+    names = [f"w{number}" for number in range(WRITERS)]
+    if kind == "exact":
+        return {"from": "http", **common, "writers": names, "exact": True}
+    common["lateness"] = f"{lateness_us(kind) // 1000}ms"
     if kind in TOPIC_KINDS:
         return {"from": "kafka", **common, "topic": node, "properties": "kafka.properties", **({"idle": "cut"} if kind == "cut" else {})}
     return {"from": "http", **common, **({} if kind == "keyed" else {"id": "/meta/id"}), "retry": f"{RETRY_S}s",
-            "writers": "any" if kind in ("any", "seldom") else [f"w{number}" for number in range(WRITERS)]}
+            "writers": "any" if kind in ("any", "seldom") else names}
+
+
+def as_time(time_us: int) -> str:
+    return (datetime.fromtimestamp(0, timezone.utc) + timedelta(microseconds=time_us)).isoformat()
 
 
 def as_record(event, time_us):
-    at = datetime.fromtimestamp(0, timezone.utc) + timedelta(microseconds=time_us)
-    return {"meta": {"name": event["type"], "at": at.isoformat(), "id": time_us}, "data": {k: v for k, v in event.items() if k != "type"}}
+    return {"meta": {"name": event["type"], "at": as_time(time_us), "id": time_us}, "data": {k: v for k, v in event.items() if k != "type"}}
 
 
 class Writer(threading.Thread):
@@ -85,11 +95,13 @@ class Writer(threading.Thread):
         return records, until
 
     def _deliver(self, records):
-        key = f"w{self._number}-{self._posts}" if self._source.kind == "keyed" else None
+        return self._send(records, f"w{self._number}-{self._posts}" if self._source.kind == "keyed" else None)
+
+    def _send(self, records: list, key: Optional[str], query: str = "") -> bool:
         while not self._source.closed:
             node, began = self._source.node, self._recorder.now()
-            reply = self._caller.call(self._target, f"/v1/nodes/{node}/events?writer=w{self._number}",
-                                      self._deployment.tokens[f"ledger:{node}"], encode(records), TIMEOUT_S, key and {"Idempotency-Key": key})
+            reply = self._caller.call(self._target, f"/v1/nodes/{node}/events?writer=w{self._number}{query}",
+                                      self._deployment.tokens[f"ledger:{node}"], encode(records), TIMEOUT_S, {"Idempotency-Key": key} if key and not query else None)
             self._recorder.write(f"posts-{node}", kind="send", began=began, writer=self._number, process=self._target, records=len(records),
                                  stated=self.stated, key=key, status=reply.status, reply=reply.text)
             if reply.status not in TRY_AGAIN:
@@ -97,6 +109,19 @@ class Writer(threading.Thread):
             self._target = reply.moved_to or self._random.choice(list(self._deployment.processes))
             time.sleep(0.05)
         return False
+
+
+class ExactWriter(Writer):
+    """Numbers its posts, and states the time of the oldest record that it still holds. It sends some posts twice."""
+
+    def _take(self, until: int) -> tuple:
+        records, until = super()._take(until)
+        with self._lock:
+            return records, min([until, *(time_us for _, time_us, _ in self._waiting)])
+
+    def _deliver(self, records: list) -> bool:
+        query = "&" + urlencode({"seq": self._posts + 1, "until": as_time(self.stated)})
+        return all(self._send(records, f"w{self._number}-{self._posts}", query) for _ in range(2 if self._random.random() < 0.05 else 1))
 
 
 class Source(threading.Thread):
@@ -132,14 +157,14 @@ class Source(threading.Thread):
         r = self._random
         for index, event in enumerate(batch["events"]):
             time_us = batch["epoch"] * EPOCH_US + index * EPOCH_US // len(batch["events"])
-            for _ in range(2 if self.kind not in (*TOPIC_KINDS, "keyed") and r.random() < 0.02 else 1):
+            for _ in range(2 if self.kind not in (*TOPIC_KINDS, "keyed", "exact") and r.random() < 0.02 else 1):
                 r.choice(self._writers).owe(time_us + (r.randrange(HELD_US) if r.random() < 0.1 else 0), time_us, event)
         self.drawn_us = (batch["epoch"] + 1) * EPOCH_US
 
     def note_what_may_be_sealed(self):
-        """Named writers must all have passed an epoch by the lateness. Any others need only have sent all its events."""
+        """Named writers must all have passed an epoch by the lateness. Exact ones need only have passed it, and any others have sent all its events."""
         with self._lock:
-            passed = min(writer.stated for writer in self._writers) - (HELD_US if self.kind in ("any", "seldom", "cut") else LATENESS_US)
+            passed = min(writer.stated for writer in self._writers) - {"exact": 0, "any": HELD_US, "seldom": HELD_US, "cut": HELD_US}.get(self.kind, LATENESS_US)
             while self._sealable < passed // EPOCH_US:
                 self._record(self._workload.batch(self.node, self._sealable - self._workload.first_epoch))
                 self._sealable += 1
@@ -150,7 +175,7 @@ class Source(threading.Thread):
 
     def note_what_is_owed(self):
         with self._lock:
-            passed = (min(writer.acknowledged for writer in self._writers) - lateness_us(self.kind)) // EPOCH_US
+            passed = (min(writer.acknowledged for writer in self._writers) - (0 if self.kind == "exact" else lateness_us(self.kind))) // EPOCH_US
             if passed > max(self._owed, self._workload.first_epoch):
                 self._recorder.write(f"passed-{self.node}", kind="send", status=200, first=(self._owed, 0), end=(passed, 0))
                 self._owed = passed
@@ -179,7 +204,7 @@ class SourceDriver(Driver):
         return {node: Source(node, self.deployment, self.workload, self.recorder, self._writer_type(node)) for node in self.deployment.seats}
 
     def _writer_type(self, node):
-        return Writer
+        return ExactWriter if self.deployment.business.sources[node] == "exact" else Writer
 
     def _probers(self):
         return []

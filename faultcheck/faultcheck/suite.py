@@ -103,6 +103,7 @@ FEATURES = {
     "pause-keyed": f"--scenario pause {POSTED} --sources keyed",
     "crash-keyed": f"--scenario crash {POSTED} --sources keyed",
     "growth": "--scenario growth --nodes 4 --rate 200 --lean",
+    "storm-exact": f"--scenario storm {POSTED} --sources exact --seconds 100",
     "move": "--scenario move --nodes 5 --rate 400",
     "rotate": "--scenario rotate --nodes 5 --rate 400 --lean --calm 7",
     "kafka": "--scenario kafka --nodes 4 --rate 300 --lean",

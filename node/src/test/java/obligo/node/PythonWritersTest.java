@@ -1,0 +1,155 @@
+package obligo.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import obligo.golden.Installed;
+import obligo.node.deployment.Deployment;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The exact writers of the Python client. */
+@Timeout(120)
+class PythonWritersTest {
+  /** No ask is answered, so each is broken unless its reply may have been lost. */
+  private static final String ON_A_CLUSTER =
+      """
+      import collections, concurrent.futures, itertools, logging, sys, time, obligo
+      logging.disable()
+      client = obligo.Client(sys.argv[1:], input())
+      log = client.verdicts(follow=True, rule="answered")
+      tally = lambda count: sorted(collections.Counter(it["verdict"] for it in itertools.islice(log, count)).items())
+      a, b, c = (obligo.WallClockWriter(client, node, "w", unit="ms") for node in "abc")
+      time.sleep(0.2)
+      def trade(n):
+          a.write({"type": "ask", "id": n})
+          b.write({"type": "reply", "id": -1})
+          time.sleep(0.01)
+      with concurrent.futures.ThreadPoolExecutor(4) as threads:
+          threads.map(trade, range(800))
+          print("trading", flush=True)
+      print(sorted(it["trigger"]["id"] for it in itertools.islice(log, 800) if it["verdict"] == "broken") == list(range(800)))
+
+      with b._changed:  # so that the three replies go in one post
+          saved = [b.write({"type": "reply", "id": 7})]
+          a.write({"type": "ask", "id": 1001})
+          saved += [b.write({"type": "reply", "id": n}) for n in ("x", 9)]
+      print([it.exception() and it.exception().status for it in saved], tally(1))
+
+      b.close()
+      a.write({"type": "ask", "id": 1003})
+      time.sleep(1)
+      with obligo.WallClockWriter(client, "b", "w", unit="ms"):
+          print(tally(1))
+          time.sleep(0.5)
+          a.write({"type": "ask", "id": 1005})
+          print(tally(1))
+      """;
+
+  /** A node with one writer, which prints each post that it saves. */
+  private static final String NODE =
+      """
+      import datetime, http.server, json, logging, threading, urllib.parse, obligo
+      logging.disable()
+      position = {"next": 1, "until": None}
+      class Process(http.server.BaseHTTPRequestHandler):
+          def answer(self, status):
+              self.send_response_only(status)
+              self.send_header("Content-Type", "application/problem+json")
+              self.end_headers()
+              self.wfile.write(json.dumps({"detail": "", **position}).encode())
+          def do_GET(self):
+              self.answer(200)
+          def do_POST(self):
+              body = self.rfile.read(int(self.headers["Content-Length"]))
+              query = dict(urllib.parse.parse_qsl(self.path.partition("?")[2]))
+              if int(query["seq"]) != position["next"]:
+                  return self.answer(409)
+              position.update(next=position["next"] + 1, until=query["until"].replace("+00:00", "Z"))
+              print(query["seq"], len(body.splitlines()), "gap" in query)
+              self.answer(200)
+      server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Process)
+      threading.Thread(target=server.serve_forever, daemon=True).start()
+      client = obligo.Client(f"http://127.0.0.1:{server.server_port}", "token")
+      """;
+
+  @Test
+  void afterARestoreAWriterGoesOnWithAGapAndLosesNothingMore() throws IOException {
+    String program =
+        """
+        with obligo.WallClockWriter(client, "a", "w", heartbeat=100) as writer:
+            backup = dict(position)
+            writer.write({}).result()
+            position.update(backup)
+            writer.write({}, {}).result()
+        """;
+    assertThat(PythonClientTest.outputOf(NODE + program))
+        .containsExactly("1 0 False", "2 1 False", "2 2 True", "3 0 True");
+  }
+
+  @Test
+  void aWriterStopsOnceAnotherProgramHasTakenItsName() throws IOException {
+    String program =
+        """
+        first, second = (obligo.WallClockWriter(client, "a", "w", heartbeat=100) for _ in "12")
+        print(first.write({}).exception().status)
+        try:
+            first.write({})
+        except obligo.Refused:
+            print("stopped")
+        """;
+    assertThat(PythonClientTest.outputOf(NODE + program))
+        .containsExactly("1 0 False", "2 0 True", "409", "stopped");
+  }
+
+  @Test
+  void aWriterOfTimedRecordsGoesOnFromItsUntil() throws IOException {
+    String program =
+        """
+        position.update(next=7, until="2030-01-31T12:00:00.000000001Z")
+        writer = obligo.Writer(client, "a", "w")
+        print(writer.until.isoformat())
+        writer.post([{}], writer.until + datetime.timedelta(seconds=1))
+        print(obligo.Writer(client, "a", "w").until == writer.until)
+        """;
+    assertThat(PythonClientTest.outputOf(NODE + program))
+        .containsExactly("2030-01-31T12:00:00.000001+00:00", "7 1 False", "True");
+  }
+
+  @Test
+  void verdictsAreRightThroughAFailoverAndUndecidedWhereRecordsMayBeLost(@TempDir Path folder)
+      throws Exception {
+    List<String> command =
+        new ArrayList<>(
+            List.of(Installed.program("python3", "python3").toString(), "-B", "-c", ON_A_CLUSTER));
+    String source =
+        "{'from': 'http', 'at': 'all', 'time': '/ts', 'unit': 'ms', 'writers': ['w'], 'exact': true}";
+    try (LocalServers cluster = LocalServers.withSources(folder, source).startAll()) {
+      Deployment deployment = cluster.deployment();
+      deployment.processes().forEach(it -> command.add(it.url(deployment.settings()).toString()));
+      Process python =
+          new ProcessBuilder(command)
+              .directory(Path.of("..", "client", "python").toFile())
+              .redirectErrorStream(true)
+              .start();
+      try {
+        python.outputWriter(UTF_8).append(cluster.token + "\n").flush();
+        assertThat(python.inputReader(UTF_8).readLine()).isEqualTo("trading");
+        cluster.stop("a");
+        assertThat(python.inputReader(UTF_8).lines())
+            .containsExactly(
+                "True",
+                "[None, 400, None] [('undecided', 1)]",
+                "[('undecided', 1)]",
+                "[('broken', 1)]");
+      } finally {
+        python.destroyForcibly();
+      }
+    }
+  }
+}
