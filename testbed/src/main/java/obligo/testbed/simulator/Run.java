@@ -3,6 +3,7 @@ package obligo.testbed.simulator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import obligo.backtest.Capacity;
@@ -47,6 +48,7 @@ final class Run {
   private final List<Audit.Logged> log = new ArrayList<>();
   private @Nullable IdleCheck idleCheck;
   private Patience patience = Patience.USUAL;
+  private Consumer<VirtualCluster> start = VirtualCluster::start;
 
   Run(RuleSet rules, List<List<Batch>> batches, Trouble trouble) {
     this(rules, batches, trouble, EpochOffset.NONE);
@@ -105,6 +107,12 @@ final class Run {
     return this;
   }
 
+  /** In place of an empty cluster's start. It must give every participant a leader. */
+  Run startingWith(Consumer<VirtualCluster> other) {
+    start = other;
+    return this;
+  }
+
   /** Adds an {@link IdleCheck}, for a run whose rules do not change. */
   void checkIdleness(Trace trace) {
     idleCheck = new IdleCheck(time, cluster, ledgers, trace);
@@ -128,7 +136,7 @@ final class Run {
   Result run(Auditor auditor) {
     List<Violation> violations = new ArrayList<>();
     try {
-      cluster.start();
+      start.accept(cluster);
       ledgers.forEach(Ledger::sendFromTheStart);
       trouble.faults().forEach(new Saboteur(trouble, time, cluster, network, ledgers)::plan);
       if (trouble.faults().stream().noneMatch(fault -> fault.kind() instanceof Fault.Garble)) {

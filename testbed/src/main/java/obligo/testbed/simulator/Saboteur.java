@@ -20,6 +20,7 @@ final class Saboteur {
   private final Network network;
   private final List<Ledger> ledgers;
   private final Dice dice;
+  private final long firstTerm;
   private long term;
 
   Saboteur(
@@ -36,6 +37,8 @@ final class Saboteur {
     this.network = network;
     this.ledgers = ledgers;
     this.dice = new Dice(trouble.seed() + 1);
+    this.firstTerm = cluster.leader(layout.hub(0)).map(VirtualMonitor::term).orElse(0L);
+    this.term = firstTerm;
   }
 
   void plan(Fault fault) {
@@ -159,7 +162,7 @@ final class Saboteur {
     if (setup.replicated() || layout.isHub(participant)) {
       cluster.lead(new Address(participant, seat), ++term);
     } else {
-      cluster.lead(new Address(participant, 0), 0);
+      cluster.lead(new Address(participant, 0), firstTerm);
     }
     if (!skew.isNone()) {
       cluster.leader(participant).orElseThrow().slowDown(skew.coldNanos(), Skew.COLD_MS);

@@ -123,14 +123,17 @@ public final class SampledCluster implements AutoCloseable {
 
   /** Checks the whole log, and what follows the last cursor that the release gave out. */
   public void assertLogBecomes(List<String> outcomes) throws IOException, InterruptedException {
-    assertThat(awaitVerdicts(outcomes.size()))
-        .map(SampledCluster::outcome)
-        .containsExactlyInAnyOrderElementsOf(outcomes);
+    assertOutcomes(awaitVerdicts(outcomes.size()).stream(), outcomes);
     List<String> old = Files.readAllLines(root.resolve("logged.jsonl"));
     String cursor = JsonMapper.shared().readTree(old.getLast()).get("cursor").asString();
-    assertThat(Stream.concat(old.stream(), get("/v1/verdicts?after=" + cursor).lines()))
-        .map(SampledCluster::outcome)
-        .containsExactlyInAnyOrderElementsOf(outcomes);
+    assertOutcomes(
+        Stream.concat(old.stream(), get("/v1/verdicts?after=" + cursor).lines()), outcomes);
+  }
+
+  /** Sorts both, since to compare long lists in any order takes minutes. */
+  private static void assertOutcomes(Stream<String> lines, List<String> outcomes) {
+    assertThat(lines.map(SampledCluster::outcome).sorted().toList())
+        .isEqualTo(outcomes.stream().sorted().toList());
   }
 
   /** A verdict as its rule, epoch and index, and what it says. */

@@ -16,6 +16,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.formats.Json;
+import obligo.golden.TakesMinutes;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +71,26 @@ class StoredClustersTest {
     unpack(name);
     killInTheMiddle(journal);
     goOn(journal);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "level-7/local, false",
+    "level-7/postponed, true"
+  })
+  @TakesMinutes
+  void soDoTheLastLocalJournalsOfTheOldCoreAndTheirBackups(String name, boolean fromBackup)
+      throws Exception {
+    unpack(name);
+    if (fromBackup) {
+      Files.move(data(), sample.resolve("unused"));
+      try (var commands = new Commands(sample)) {
+        Path tokens = sample.resolve("unused/secrets/tokens");
+        commands.run(
+            "restore", sample.resolve("backup"), "--data", data(), "--free-ports", "--tokens", tokens);
+      }
+    }
+    goOn("local");
   }
 
   /** Kills every process once it has half of the rest of the trace, and has given a new verdict. */
