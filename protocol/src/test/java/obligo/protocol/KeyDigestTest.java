@@ -2,6 +2,8 @@ package obligo.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -38,6 +40,47 @@ class KeyDigestTest {
     assertThat(texts).doesNotHaveDuplicates();
     assertThat(pairs).doesNotHaveDuplicates();
     assertThat(List.of(of(0L), of(1L << 20), of(-1L), of((1L << 20) - 1))).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void soDoTextsThatAreDividedOrOrderedDifferentlyAndTheNumbersThatTheySpell() {
+    assertThat(
+            List.of(
+                of("ab", "c"),
+                of("a", "bc"),
+                of("abc", ""),
+                of("", "abc"),
+                of("c", "ab"),
+                of("ab\0", "c"),
+                of("5"),
+                of(5L)))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void everyBitOfAKeyChangesBothPartsOfItsDigest() {
+    for (int width = 1; width <= 6; width++) {
+      List<Digest> all = new ArrayList<>();
+      for (int bit = -1; bit < width * Long.SIZE; bit++) {
+        Object[] key = Collections.nCopies(width, 0L).toArray();
+        if (bit >= 0) {
+          key[bit / Long.SIZE] = 1L << bit % Long.SIZE;
+        }
+        all.add(of(key));
+      }
+      assertThat(all).extracting(Digest::high).doesNotHaveDuplicates();
+      assertThat(all).extracting(Digest::low).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void anotherSecretGivesOtherDigests() {
+    var other = new KeyDigest(8);
+    other.word(7);
+    other.finish();
+
+    assertThat(other.high()).isNotEqualTo(of(7L).high());
+    assertThat((int) other.low()).isNotEqualTo(of(7L).low());
   }
 
   @Test

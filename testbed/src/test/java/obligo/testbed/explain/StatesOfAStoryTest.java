@@ -3,6 +3,7 @@ package obligo.testbed.explain;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,7 +25,10 @@ import obligo.model.EpochOffset;
 import obligo.model.Event;
 import obligo.model.Topology;
 import obligo.testbed.conformance.ClosedJournal;
+import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The journal keeps the epochs from 10 on, and the monitors need those from 50 on. Key 1 is on from
@@ -65,6 +69,37 @@ class StatesOfAStoryTest {
     assertThat(answer.matches().getFirst().amount()).isEqualTo(StateReader.UNKNOWN);
   }
 
+  /** No share of the heap is kept for an inquiry. The state has 100,000 keys. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void anInquiryFollowsOnlyTheKeysThatItAsksAbout(int checkpointedEpochs) {
+    List<Batch> batches =
+        LongStream.range(0, 100)
+            .mapToObj(
+                epoch ->
+                    Batch.sealed(
+                        epoch,
+                        LongStream.range(0, 1_000).mapToObj(i -> event(0, 1_000 * epoch + i)).toList()))
+            .toList();
+    var settler = new Settler(0, new ClosedJournal(batches, 0, Optional.empty()), 7, 0, null);
+    settler.addPlan(PlanCache.compile(RULES));
+    var journal = new ClosedJournal(batches, 0, Optional.of(settler.checkpoint(checkpointedEpochs)));
+    List<StateReader> readers = new ArrayList<>();
+
+    JournalAnswer answer =
+        ask(
+            journal,
+            42_000,
+            new JournalAnswer.Span(99, 99),
+            (declared, keys, saved, hasPast) -> {
+              readers.add(InquiredStates.opener(7).open(declared, keys, saved, hasPast));
+              return readers.getLast();
+            });
+
+    assertThat(Scales.bytesReachedFrom(readers.getFirst())).isBetween(100L, 100_000L);
+    assertThat(answer.matches().getLast().amount()).isEqualTo(StateReader.ON);
+  }
+
   private static JournalAnswer askFromEpoch20(int id, int otherKeys) {
     Map<Long, List<Event>> events =
         Map.of(
@@ -79,16 +114,20 @@ class StatesOfAStoryTest {
             .toList();
     byte[] first = checkpoint(new ClosedJournal(batches, 0, Optional.empty()), 10);
     byte[] second = checkpoint(new ClosedJournal(batches, 10, Optional.of(first)), 50);
+    return ask(new ClosedJournal(batches, 10, Optional.of(second)), id, new JournalAnswer.Span(20, 70), InquiredStates.opener(7));
+  }
+
+  private static JournalAnswer ask(ClosedJournal journal, int id, JournalAnswer.Span epochs, StateReader.Opener opener) {
     var key = new Lookup.Test("id", Comparison.EQUAL, List.of("" + id));
     return new JournalQuery(
             RULES,
             0,
-            List.of(new Lookup(0, "busy", List.of(key), 20, 70)),
-            new ClosedJournal(batches, 10, Optional.of(second)),
+            List.of(new Lookup(0, "busy", List.of(key), epochs.from(), epochs.to())),
+            journal,
             EpochOffset.NONE,
-            InquiredStates.opener(7),
+            opener,
             () -> true)
-        .ask(new JournalAnswer.Span(20, 70));
+        .ask(epochs);
   }
 
   private static byte[] checkpoint(ClosedJournal journal, long keepFrom) {

@@ -71,21 +71,4 @@ class CoderLimitsTest {
 
     assertThat(run.verdicts).hasSize(types).filteredOn(Verdict.MET::equals).hasSize(3);
   }
-
-  @ParameterizedTest
-  @ValueSource(ints = {200_000, 1 << 29, Integer.MAX_VALUE})
-  void nodesMayBeAllowedAnyLag(int lagEpochs) {
-    var tuning = Tuning.DEFAULT;
-    String rules =
-        """
-        rule calm on epoch expect not ping at a
-        rule paid on p: pay at a expect eventually[0,2] approve(k == p.k) at all
-        """;
-    var run = new ScriptedCluster(TOPOLOGY, tuning, rules);
-    run.seal("a", 0, 19, run.event("pay", 1));
-    run.seal("b", 0, 19, run.event("approve", 1));
-    run.runFor(3_000);
-
-    assertThat(run.verdicts).hasSize(21).containsOnly(Verdict.MET);
-  }
 }

@@ -76,8 +76,9 @@ class HeavyGroupsTest {
   }
 
   @Test
-  void aRuleThatDoesNotFitByItselfIsNamedAndCanBeAbandoned() {
+  void aRuleThatDoesNotFitByItselfIsNotNamedWhileItIsOnTimeAndCanBeAbandoned() {
     SmallCluster cluster = withARuleThatDoesNotFit();
+    assertThat(cluster.monitor(21).status().costly()).isEmpty();
 
     long start = cluster.change(FITTING, "large");
     run(cluster, 200, 1, IntStream.range(0, 21).toArray());
@@ -90,7 +91,10 @@ class HeavyGroupsTest {
     String lasting = "on epoch expect always[0,90000] count[0,0](ack(k == #, n >= 0) at a) <= 1";
     var cluster = new SmallCluster(List.of("a"), copies(16, "lasting", lasting), BUDGET);
     run(cluster, 4_500, 16, 0);
-    cluster.idle(20, 0);
+    for (int left = 600; !cluster.monitor(1).status().costly().containsKey("lasting15"); left--) {
+      assertThat(left).as("epochs left for the rule to be set aside and named").isPositive();
+      cluster.idle(1, 0);
+    }
 
     long start = cluster.change(copies(15, "lasting", lasting), "lasting15");
     cluster.idle(100, 0);

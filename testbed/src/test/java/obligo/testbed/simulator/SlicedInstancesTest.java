@@ -5,11 +5,13 @@ import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import obligo.backtest.Budget;
 import obligo.golden.KnownBug;
 import obligo.model.Batch;
+import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
@@ -161,6 +163,7 @@ class SlicedInstancesTest {
     long gap = cluster.nextEpoch(1);
     cluster.virtual.save(1, new Batch(gap, 0, List.of(), Batch.End.GAP, gap, false, false));
     cluster.idle(1_600, present);
+    assertThat(cluster.monitor(ASKER).status().costly()).as("only an absence delays").isEmpty();
     cluster.seal(1, events(REQ, 1, _ -> 7));
     cluster.idle(5, present);
 
@@ -320,6 +323,7 @@ class SlicedInstancesTest {
       cluster.idle(epoch % 10 == 0 ? 1 : 0);
     }
     cluster.idle(600, IntStream.rangeClosed(0, OTHERS).toArray());
+    assertThat(cluster.monitor(ASKER).status().costly()).isEmpty();
     assertThat(cluster.virtual.journal(1).first()).isGreaterThan(PAST);
 
     cluster.seal(1, events(REQ, 1, _ -> 8));
@@ -327,6 +331,29 @@ class SlicedInstancesTest {
     cluster.seal(1, events(REQ, 1, _ -> 7));
     cluster.idle(50, IntStream.rangeClosed(0, OTHERS).toArray());
     assertThat(cluster.verdictsOf("r")).containsExactly(Verdict.MET);
+  }
+
+  @Test
+  void oneThatReadsADensePastInEachEpochIsJudgedBesideManyOthers() {
+    SmallCluster cluster =
+        afterADensePast(
+            """
+            rule heavy on r: req at n0 expect eventually (req(k == 7) at n1
+              and historically[1,3000] nodes(ack(k == r.k) at others) >= 10)
+            rule light on a: ack at n0 expect eventually req(k == a.k) at n2
+            """);
+    cluster.seal(ASKER, events(ACK, 100, i -> 1_000 + i));
+    cluster.seal(ASKER, events(REQ, 1, _ -> 1));
+    for (int epoch = 0; epoch < 3_000 && cluster.verdictsOf("heavy").isEmpty(); epoch++) {
+      cluster.seal(ASKER, events(ACK, epoch == 20 ? 600 : 0, i -> 100 + i));
+      for (int node = 1; node <= OTHERS; node++) {
+        List<Event> events = new ArrayList<>(events(ACK, 1, _ -> 1));
+        events.addAll(events(REQ, epoch == 100 ? 1 : 0, _ -> 7));
+        cluster.seal(node, events);
+      }
+      cluster.tick();
+    }
+    assertThat(cluster.verdictsOf("heavy")).containsExactly(Verdict.MET);
   }
 
   /** Each fits by itself. Subformulas cannot be evicted, and each is about a key of its own. */

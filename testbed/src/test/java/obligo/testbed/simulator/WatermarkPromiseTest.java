@@ -19,7 +19,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WatermarkPromiseTest {
   private static final Topology TOPOLOGY = new Topology(List.of("a", "b", "c"), Map.of());
 
-  private static final Tuning THROUGH_A_RENDEZVOUS = Tuning.DEFAULT;
 
   @Test
   void aNodeThatGoesOverItsPastDoesNotPassAnOldStateOffAsALaterOne() {
@@ -77,13 +76,13 @@ class WatermarkPromiseTest {
   private static ScriptedCluster replaysAFreeze(String formula, boolean closes) {
     var run =
         new ScriptedCluster(
-            TOPOLOGY, THROUGH_A_RENDEZVOUS, "rule r on p: pay at a expect " + formula);
+            TOPOLOGY, Tuning.DEFAULT, "rule r on p: pay at a expect " + formula);
     run.seal("b", 0, 9, run.event("freeze", 1));
     run.seal("b", 10, 19, run.event("thaw", 1));
     run.seal("c", 0, 19);
     run.seal("a", 0, 18);
     run.runFor(1_000);
-    run.seal("a", 19, 29, run.event("pay", 2)); // This one opens the rendezvous.
+    run.seal("a", 19, 29, run.event("pay", 2));
     run.runFor(2_000);
     run.seal("a", 30, 40, run.event("pay", 1));
     run.seal("c", 20, 40);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import obligo.backtest.Budget;
+import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
@@ -16,10 +16,11 @@ import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
+import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
 
-/** A settler that has next to no time for a hot key's subformulas, so that they pile up. */
-class OverdueSubformulasTest {
+/** A settler that has next to no time for a hot key's obligations, so that they pile up. */
+class OverdueAnswersTest {
   private static final String RULES =
       """
       event req(k: int, n: int)
@@ -41,6 +42,7 @@ class OverdueSubformulasTest {
     workOf(60);
     long late = workOf(10);
 
+    assertThat(owner.status().openInstances()).isGreaterThan(60L * EVENTS_AN_EPOCH);
     assertThat(late).isLessThan(early * 3 / 2);
   }
 
@@ -61,15 +63,15 @@ class OverdueSubformulasTest {
   }
 
   private static VirtualCluster start() {
-    var tuning = Tuning.DEFAULT;
     var rules = Rules.compile(RULES, new Topology(List.of("asker", "busy"), Map.of()));
-    var plan = new VirtualCluster.Plan(rules, new Layout(List.of(0, 0), 1), tuning, 0, false);
+    var plan = new VirtualCluster.Plan(rules, new Layout(List.of(0, 0), 1), Tuning.DEFAULT, 0, false);
     var conditions =
         new Conditions() {
           @Override
-          public Budget budget() {
-            Budget usual = Budget.DEFAULT;
-            return new Budget(usual.heapBytes(), usual.workAStep());
+          public Capacity capacityOf(Address seat) {
+            return seat.participant() == BUSY
+                ? Capacity.ONE_CORE.withCores(0.002)
+                : Capacity.UNLIMITED;
           }
         };
     var started = new VirtualCluster(plan, new VirtualTime(), conditions, (_, _, _, _, _, _) -> {});
