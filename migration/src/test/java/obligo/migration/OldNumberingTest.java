@@ -83,7 +83,8 @@ class OldNumberingTest {
   /** A last rule about {@code z} marks the end of the numbers. */
   private static String typesByNumber(String rules) {
     var numbering =
-        new OldNumbering(Rules.compile(EVENTS + rules + "\nrule last on epoch expect z at p", NODES));
+        new OldNumbering(
+            Rules.compile(EVENTS + rules + "\nrule last on epoch expect z at p", NODES));
     return IntStream.iterate(0, number -> number + 1)
         .mapToObj(number -> ((EventAtom) numbering.atom(number)).type().name())
         .takeWhile(type -> !type.equals("z"))

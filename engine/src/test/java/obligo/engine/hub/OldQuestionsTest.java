@@ -34,9 +34,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A settler with little room for an index must read its past while new epochs keep coming. Each has one
- * event of every type, whose id is the epoch. Rule n reads the events of type n, and the last one a
- * state that each epoch turns on for its own id.
+ * A settler with little room for an index must read its past while new epochs keep coming. Each has
+ * one event of every type, whose id is the epoch. Rule n reads the events of type n, and the last
+ * one a state that each epoch turns on for its own id.
  */
 class OldQuestionsTest {
   private static final int TYPES = 60;

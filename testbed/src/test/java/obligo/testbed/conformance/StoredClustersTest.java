@@ -74,10 +74,7 @@ class StoredClustersTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "level-7/local, false",
-    "level-7/postponed, true"
-  })
+  @CsvSource({"level-7/local, false", "level-7/postponed, true"})
   @TakesMinutes
   void soDoTheLastLocalJournalsOfTheOldCoreAndTheirBackups(String name, boolean fromBackup)
       throws Exception {
@@ -87,7 +84,13 @@ class StoredClustersTest {
       try (var commands = new Commands(sample)) {
         Path tokens = sample.resolve("unused/secrets/tokens");
         commands.run(
-            "restore", sample.resolve("backup"), "--data", data(), "--free-ports", "--tokens", tokens);
+            "restore",
+            sample.resolve("backup"),
+            "--data",
+            data(),
+            "--free-ports",
+            "--tokens",
+            tokens);
       }
     }
     goOn("local");

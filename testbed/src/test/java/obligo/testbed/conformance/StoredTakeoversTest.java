@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -197,7 +196,8 @@ class StoredTakeoversTest {
   }
 
   private static String events(String type, IntStream ids) {
-    return ids.mapToObj(id -> "{\"type\":\"" + type + "\",\"id\":" + id + "}").collect(joining(","));
+    return ids.mapToObj(id -> "{\"type\":\"" + type + "\",\"id\":" + id + "}")
+        .collect(joining(","));
   }
 
   private static void beat(SampledCluster cluster, Instant time) throws Exception {

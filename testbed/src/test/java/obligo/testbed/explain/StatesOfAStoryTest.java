@@ -79,11 +79,14 @@ class StatesOfAStoryTest {
                 epoch ->
                     Batch.sealed(
                         epoch,
-                        LongStream.range(0, 1_000).mapToObj(i -> event(0, 1_000 * epoch + i)).toList()))
+                        LongStream.range(0, 1_000)
+                            .mapToObj(i -> event(0, 1_000 * epoch + i))
+                            .toList()))
             .toList();
     var settler = new Settler(0, new ClosedJournal(batches, 0, Optional.empty()), 7, 0, null);
     settler.addPlan(PlanCache.compile(RULES));
-    var journal = new ClosedJournal(batches, 0, Optional.of(settler.checkpoint(checkpointedEpochs)));
+    var journal =
+        new ClosedJournal(batches, 0, Optional.of(settler.checkpoint(checkpointedEpochs)));
     List<StateReader> readers = new ArrayList<>();
 
     JournalAnswer answer =
@@ -114,10 +117,15 @@ class StatesOfAStoryTest {
             .toList();
     byte[] first = checkpoint(new ClosedJournal(batches, 0, Optional.empty()), 10);
     byte[] second = checkpoint(new ClosedJournal(batches, 10, Optional.of(first)), 50);
-    return ask(new ClosedJournal(batches, 10, Optional.of(second)), id, new JournalAnswer.Span(20, 70), InquiredStates.opener(7));
+    return ask(
+        new ClosedJournal(batches, 10, Optional.of(second)),
+        id,
+        new JournalAnswer.Span(20, 70),
+        InquiredStates.opener(7));
   }
 
-  private static JournalAnswer ask(ClosedJournal journal, int id, JournalAnswer.Span epochs, StateReader.Opener opener) {
+  private static JournalAnswer ask(
+      ClosedJournal journal, int id, JournalAnswer.Span epochs, StateReader.Opener opener) {
     var key = new Lookup.Test("id", Comparison.EQUAL, List.of("" + id));
     return new JournalQuery(
             RULES,

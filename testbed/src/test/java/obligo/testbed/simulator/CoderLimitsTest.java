@@ -12,8 +12,6 @@ import obligo.model.Position;
 import obligo.model.Topology;
 import obligo.model.Verdict;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Messages can carry whatever rules and settings are accepted. */
 class CoderLimitsTest {

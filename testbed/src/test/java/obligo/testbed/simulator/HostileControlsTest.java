@@ -7,8 +7,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * With the limits lifted, the attacks of {@link HostileInputTest} succeed. So they are strong enough,
- * and its check of the canaries can fail. {@link WeighedMonitorsTest} has the control for heaps.
+ * With the limits lifted, the attacks of {@link HostileInputTest} succeed. So they are strong
+ * enough, and its check of the canaries can fail. {@link WeighedMonitorsTest} has the control for
+ * heaps.
  */
 class HostileControlsTest {
   @ParameterizedTest

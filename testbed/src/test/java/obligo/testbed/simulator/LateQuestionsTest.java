@@ -50,12 +50,16 @@ class LateQuestionsTest {
 
     cluster.failOver(3, Budget.DEFAULT);
     pass(cluster, 50, 0, 1, 2, 3);
-    assertThat(cluster.verdictsOf("r")).hasSize(1_000).filteredOn(Verdict.BROKEN::equals).hasSize(500);
+    assertThat(cluster.verdictsOf("r"))
+        .hasSize(1_000)
+        .filteredOn(Verdict.BROKEN::equals)
+        .hasSize(500);
   }
 
   @Test
   void aSearchEndsThoughTheMembersAreSlowInTurn() {
-    SmallCluster cluster = start("count[0,500](ack(k == r.k) at others) == 1503", Tuning.WHOLE_KEYS);
+    SmallCluster cluster =
+        start("count[0,500](ack(k == r.k) at others) == 1503", Tuning.WHOLE_KEYS);
     pass(cluster, 650, KEY, 1, 2, 3);
 
     cluster.virtual.leader(2).orElseThrow().pause(5_500);

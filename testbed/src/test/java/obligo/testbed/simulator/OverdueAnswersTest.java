@@ -64,7 +64,8 @@ class OverdueAnswersTest {
 
   private static VirtualCluster start() {
     var rules = Rules.compile(RULES, new Topology(List.of("asker", "busy"), Map.of()));
-    var plan = new VirtualCluster.Plan(rules, new Layout(List.of(0, 0), 1), Tuning.DEFAULT, 0, false);
+    var plan =
+        new VirtualCluster.Plan(rules, new Layout(List.of(0, 0), 1), Tuning.DEFAULT, 0, false);
     var conditions =
         new Conditions() {
           @Override

@@ -78,7 +78,8 @@ record RecordedRun(
           start.external(through),
           restate,
           close,
-          new Batch.Marks(delays.stream().map(by -> new Batch.Delay(by, by)).toList(), 0, keepsStates));
+          new Batch.Marks(
+              delays.stream().map(by -> new Batch.Delay(by, by)).toList(), 0, keepsStates));
     }
   }
 
@@ -94,7 +95,9 @@ record RecordedRun(
     try (var in =
         new BufferedReader(
             new InputStreamReader(new ZstdInputStream(Files.newInputStream(file)), UTF_8))) {
-      return in.lines().map(line -> JsonMapper.shared().readValue(line, RecordedRun.class)).toList();
+      return in.lines()
+          .map(line -> JsonMapper.shared().readValue(line, RecordedRun.class))
+          .toList();
     }
   }
 

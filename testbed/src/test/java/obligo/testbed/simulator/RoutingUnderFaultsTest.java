@@ -34,8 +34,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Two hubs answer for groups whose members ask too. The rates change, so that a rendezvous opens and
- * closes, while nodes lag, lose their journals and are cut off, and hubs restart. Each trigger
+ * Two hubs answer for groups whose members ask too. The rates change, so that a rendezvous opens
+ * and closes, while nodes lag, lose their journals and are cut off, and hubs restart. Each trigger
  * states its true answer, so a match that is missed, repeated or false breaks an instance. {@code
  * -Drouting.seeds=N} runs more cases.
  */

@@ -60,7 +60,8 @@ class StoredCheckpointsTest {
             .flatMap(run -> run.stops().stream().map(stop -> new Takeover(run, stop)))
             .toList();
 
-    assertThat(all.parallelStream().flatMap(each -> each.firstFailure().stream()).toList()).isEmpty();
+    assertThat(all.parallelStream().flatMap(each -> each.firstFailure().stream()).toList())
+        .isEmpty();
   }
 
   /** The epochs before would read as a gap, and make verdicts undecided that the events decide. */
@@ -87,7 +88,11 @@ class StoredCheckpointsTest {
 
     sendEverything(takeover.run(), cluster);
 
-    assertThat(evidence).map(Evidence::reason).singleElement().asString().startsWith("no ack from +");
+    assertThat(evidence)
+        .map(Evidence::reason)
+        .singleElement()
+        .asString()
+        .startsWith("no ack from +");
   }
 
   /** The other journal has dropped a match that only the lost checkpoint had counted. */

@@ -3,22 +3,16 @@ package obligo.testbed.simulator;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import obligo.backtest.VirtualCluster;
 import obligo.cli.traffic.Sites;
 import obligo.control.ControlState;
-import obligo.engine.rules.PlanCache;
-import obligo.engine.rules.Plans;
 import obligo.formats.ByteReader;
 import obligo.formats.EvidenceTexts;
-import obligo.golden.Golden;
 import obligo.language.Rulebook;
 import obligo.model.Batch;
 import obligo.model.EpochOffset;
@@ -32,9 +26,6 @@ import obligo.testbed.simulator.RecordedRun.LoggedVerdict;
 import obligo.testbed.simulator.RecordedRun.SentBatch;
 import obligo.testbed.simulator.RecordedRun.Stop;
 import obligo.transport.Address;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
 
 /** Goes on from what the old core had stored at one moment of a run. */
 record Takeover(RecordedRun run, Stop stop) {
@@ -59,10 +50,7 @@ record Takeover(RecordedRun run, Stop stop) {
       rest.add(own.stream().skip(sent).map(batch -> batch.movedBy(EpochOffset.NONE)).toList());
     }
     return new Run(run.firstRules(), rest, trouble(), run.offset())
-            .startingWith(this::resume)
-            .run((log, _, _) -> check(log))
-            .violations()
-            .stream()
+        .startingWith(this::resume).run((log, _, _) -> check(log)).violations().stream()
             .findFirst()
             .map(violation -> "%s from %d ms broke %s".formatted(run, stop.atMs(), violation));
   }

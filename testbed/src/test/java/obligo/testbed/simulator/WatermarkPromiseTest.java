@@ -19,7 +19,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WatermarkPromiseTest {
   private static final Topology TOPOLOGY = new Topology(List.of("a", "b", "c"), Map.of());
 
-
   @Test
   void aNodeThatGoesOverItsPastDoesNotPassAnOldStateOffAsALaterOne() {
     var run = replaysAFreeze("always[0,60] not frozen(k == p.k) at all", false);
@@ -75,8 +74,7 @@ class WatermarkPromiseTest {
    */
   private static ScriptedCluster replaysAFreeze(String formula, boolean closes) {
     var run =
-        new ScriptedCluster(
-            TOPOLOGY, Tuning.DEFAULT, "rule r on p: pay at a expect " + formula);
+        new ScriptedCluster(TOPOLOGY, Tuning.DEFAULT, "rule r on p: pay at a expect " + formula);
     run.seal("b", 0, 9, run.event("freeze", 1));
     run.seal("b", 10, 19, run.event("thaw", 1));
     run.seal("c", 0, 19);
