@@ -26,6 +26,7 @@ import obligo.golden.Golden;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.model.Epochs;
+import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.testbed.conformance.ClosedJournal;
 import obligo.testbed.load.Scales;
@@ -151,7 +152,7 @@ class StoredCheckpointsTest {
             of.node(),
             of.epoch(),
             of.index(),
-            of.instance().triggered() ? takeover.triggerOf(of.instance()) : null,
+            of.instance().triggered() ? takeover.triggerOf(of.instance()) : Event.UNDECLARED,
             run.offset());
     InstanceExplainer.Nodes nodes =
         (asked, lookups, epochs) ->
