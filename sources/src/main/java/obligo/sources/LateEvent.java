@@ -17,9 +17,14 @@ public record LateEvent(long epoch, int index, long timeMs) {
     return readAll(new ByteReader(position));
   }
 
-  /** A post's late events, as monitors need them until their epoch is sealed. */
-  public static List<DelayedEvent> allOf(Batcher.Placed post, SourceContext context) {
-    if (post.counts().late() == 0) {
+  /**
+   * A post's late events, as monitors need them until their epoch is sealed.
+   *
+   * @param delayed its events in these epochs may have happened in the first of them
+   */
+  static List<DelayedEvent> allOf(
+      Batcher.Placed post, Coverage.Epochs delayed, SourceContext context) {
+    if (post.counts().late() == 0 && !delayed.contains(post.fromEpoch())) {
       return List.of();
     }
     EpochTimes times = context.source().times();
@@ -29,8 +34,9 @@ public record LateEvent(long epoch, int index, long timeMs) {
       content.addEncoded(part.content(), BatchBytes.stored(context.first()));
       long startNs = times.startMs(part.epoch()) * Timestamps.NANOS_IN_MS;
       for (EpochPart.Timed each : content.events) {
-        if (each.sinceStartNs() < 0) {
-          long own = times.epochAt(Timestamps.toMs(startNs + each.sinceStartNs()));
+        long own = times.epochAt(Timestamps.toMs(startNs + each.sinceStartNs()));
+        own = delayed.contains(own) && !each.restates() ? delayed.from() : own;
+        if (own < part.epoch()) {
           Event event = each.event().type() < 0 ? null : each.event();
           late.addAll(List.of(new DelayedEvent(own, part.epoch(), event)));
         }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import obligo.model.Batch;
+import obligo.model.DelayedEvent;
 import obligo.model.EpochTimes;
 import obligo.model.Position;
 import obligo.sources.NoRoomForRecords.Kind;
@@ -124,8 +125,11 @@ public final class LiveSource {
    * must follow {@link #begin} at once.
    */
   public void noteUnknownPast(long nowMs) {
-    if (lastServedMs == 0) {
+    if (lastServedMs == 0 && batcher.nextEpoch() == state.context.firstEpoch()) {
       writers.noteUnknownPast(nowMs);
+    } else if (lastServedMs == 0 && !isOfATopic()) {
+      // Its epochs so far were a lost journal's, so states do not begin off again.
+      state.noteLoss(nowMs);
     }
   }
 
@@ -247,6 +251,11 @@ public final class LiveSource {
     writers.skipTo(post.arrivedMs);
   }
 
+  /** The events in an entry that has just been returned which may belong to earlier epochs. */
+  public List<DelayedEvent> lateEventsOf(Batcher.Placed placed) {
+    return LateEvent.allOf(placed, writers.delayedEpochs(), state.context);
+  }
+
   /** For {@link StrandedEvents}, which count as saved already, and were no writer's delay. */
   Batcher.Placed takeAgain(List<SourceRecord> records, int rank, long nowMs) {
     Batcher.Placed placed = batcher.place(records, rank, stampMs(), _ -> {});
@@ -283,6 +292,10 @@ public final class LiveSource {
    */
   public void noteRestore(long nowMs) {
     state.noteLoss(writers.endOfLossAtARestore(nowMs));
+    if (state.firstWatch.isUndecided()) {
+      // Its writers may have begun in the posts that are lost, and changed states.
+      state.firstWatch.beginsBy(sealedUntilMs());
+    }
   }
 
   /** The epochs before this one were judged from a journal that is lost. */

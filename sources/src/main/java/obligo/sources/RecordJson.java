@@ -1,5 +1,6 @@
 package obligo.sources;
 
+import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -89,7 +90,7 @@ public final class RecordJson {
    * @param memory is told of the heap that they take, and may throw
    */
   public List<SourceRecord> read(byte[] body, int node, long nowMs, LongConsumer memory) {
-    memory.accept(2 * JsonLines.bufferBytes(longestToken(body)));
+    memory.accept(heapOfParsers(body));
     List<SourceRecord> records = new ArrayList<>();
     try (var reader = readerOf(body, nowMs, memory)) {
       for (SourceRecord record = reader.next(); record != null; record = reader.next()) {
@@ -106,20 +107,28 @@ public final class RecordJson {
   /** Reads what it can of a body that has been refused, and keeps no record. */
   public RefusedPost salvage(byte[] body, long nowMs) {
     var post = new RefusedPost();
-    byte[] rest = body;
-    for (int badLines = 0; badLines < MOST_BAD_LINES && rest.length > 0; badLines++) {
-      int read = rest.length;
-      var reader = new Reader(JsonLines.parser(rest), JsonLines.parser(rest), null, nowMs);
-      try (reader) {
-        read = reader.salvage(post).orElse(read);
+    int from = 0;
+    for (int badLines = 0; badLines < MOST_BAD_LINES && from < body.length; badLines++) {
+      try (var reader = new Reader(parserOf(body, from), parserOf(body, from), null, nowMs)) {
+        from += reader.salvage(post).orElse(body.length - from);
       }
-      while (read < rest.length && rest[read++] != '\n') {}
-      rest = Arrays.copyOfRange(rest, Math.min(read, rest.length), rest.length);
+      while (from < body.length && body[from++] != '\n') {}
     }
-    if (rest.length > 0) {
+    if (from < body.length) {
       post.addUnreadPart();
     }
     return post;
+  }
+
+  private static JsonParser parserOf(byte[] body, int from) {
+    return from == 0
+        ? JsonLines.parser(body)
+        : JsonLines.parser(new ByteArrayInputStream(body, from, body.length - from));
+  }
+
+  /** The most heap that it takes to go through a body, apart from its records. */
+  public static long heapOfParsers(byte[] body) {
+    return 2 * JsonLines.bufferBytes(longestToken(body));
   }
 
   /**

@@ -308,6 +308,19 @@ class DoubtsTest {
         .containsExactly(500L);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {NAMED, ExactWritersTest.ONE})
+  void statesDoNotBeginOffAgainAfterALostSite(String members) {
+    var node = new TestNode(members);
+    node.loseItsSite(20_000, 30_000);
+    node.runUntil(60_000);
+    node.post("a", 1, 40_000, "");
+    node.post("a", 2, 60_000, "");
+    node.runUntil(61_000);
+    assertThat(node.startsOf(Batch::restate)).isEmpty();
+    assertThat(node.gaps()).contains(29_900L).doesNotContain(40_000L);
+  }
+
   @Test
   void byArrivalTheRestOfARestatementMayHaveHappenedWithItsStart() {
     var node = new TestNode("'time': 'arrival', 'id': '/n', 'states': 'reset'");
@@ -318,6 +331,10 @@ class DoubtsTest {
     node.runUntil(20_500);
     assertThat(node.sealedUntilMs()).isEqualTo(20_000);
     node.post("", record("opened", 2, 0));
+    assertThat(node.lateEventsOfTheLastPost())
+        .as("monitors hear of it before any seal")
+        .map(it -> it.saved() - it.earliest())
+        .containsExactly(5L);
     node.runUntil(25_000);
     assertThat(node.post("", start).saved()).isZero();
     node.post("", record("opened", 3, 0));

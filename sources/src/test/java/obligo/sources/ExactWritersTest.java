@@ -184,6 +184,20 @@ class ExactWritersTest {
   }
 
   @Test
+  void statesAreUnknownIfARestoreHasLostTheFirstPost() {
+    var node = new TestNode(ONE);
+    node.beginAt(1_000);
+    var _ = node.take(LiveSource.NO_WRITER, "", false);
+    node.restoreAfter(9_000);
+    node.runUntil(200_000);
+    node.post("a", 1, 100_000, "");
+    node.post("a", 2, 200_000, "");
+    node.runUntil(201_000);
+    assertThat(node.startsOf(it -> it.restate() && it.forStates().end() == Batch.End.SEAL)).isEmpty();
+    assertThat(node.startsOf(it -> it.end() == Batch.End.SEAL)).startsWith(100_000L);
+  }
+
+  @Test
   void whatALostJournalWasJudgedOnIsNotTakenAgain() {
     var node = new TestNode(ONE);
     node.noteJudgedUntil(4_000);

@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import obligo.formats.BatchLimits;
 import obligo.model.Batch;
+import obligo.model.DelayedEvent;
 import obligo.model.Schema;
 
 /** A source with a journal in memory and a clock of its own. Times are milliseconds after noon. */
@@ -141,6 +142,19 @@ final class TestNode {
   void beginAt(long timeMs) {
     failOverFor(timeMs);
     live.noteUnknownPast(clock());
+  }
+
+  /** It goes on with an empty journal, after a stand-in has ended some epochs as gaps. */
+  void loseItsSite(long gapUntilMs, long timeMs) {
+    long through = FIRST_EPOCH + gapUntilMs / 100 - 1;
+    batches.add(new Batch(nextEpoch(), 0, List.of(), Batch.End.GAP, through, false, false));
+    entries.clear();
+    position = Optional.empty();
+    beginAt(timeMs - nowMs);
+  }
+
+  List<DelayedEvent> lateEventsOfTheLastPost() {
+    return live.lateEventsOf(entries.getLast().placed);
   }
 
   private List<SourceRecord> read(String lines) {

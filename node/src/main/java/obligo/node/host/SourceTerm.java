@@ -13,7 +13,6 @@ import obligo.model.Batch;
 import obligo.node.host.NodeSource.Answer;
 import obligo.node.host.NodeSource.NotSaved;
 import obligo.sources.Batcher;
-import obligo.sources.LateEvent;
 import obligo.sources.LiveSource;
 import obligo.sources.NoRoomForRecords;
 import obligo.sources.OutOfTurn;
@@ -282,7 +281,7 @@ final class SourceTerm {
   private void savePost(Batcher.Placed placed) {
     var extent =
         new SourceJournal.Extent(placed.fromEpoch(), placed.throughEpoch(), source.stampMs());
-    lastPost = journal.savePost(extent, placed.entry(), LateEvent.allOf(placed, context));
+    lastPost = journal.savePost(extent, placed.entry(), source.lateEventsOf(placed));
   }
 
   private void take(LiveSource.Post post, long nowMs, CompletableFuture<Answer> answer) {

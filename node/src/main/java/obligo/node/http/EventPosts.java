@@ -16,6 +16,7 @@ import obligo.node.report.ReportJson;
 import obligo.node.security.Grant;
 import obligo.sources.LiveSource;
 import obligo.sources.RecordCounts;
+import obligo.sources.RecordJson;
 import obligo.sources.RefusedPost;
 import obligo.sources.Source;
 import obligo.sources.SourceRecord;
@@ -224,11 +225,9 @@ final class EventPosts {
       return RefusedPost.unread();
     }
     try {
-      boolean lacksRoom = status == 413 || status == 429;
       byte[] body =
-          lacksRoom
-              ? request.bodyPrefix(PREFIX_BYTES)
-              : request.body(Ingest.MAX_BODY_BYTES, TOO_LARGE);
+          (status == 413 || status == 429 ? Optional.<byte[]>empty() : bodyIfThereIsRoom(request))
+              .orElse(request.bodyPrefix(PREFIX_BYTES));
       RefusedPost post = formats.salvage(request, node, body);
       if (body.length == PREFIX_BYTES || (body.length > 0 && PostQuery.tellsOfARefusal(request))) {
         post.addUnreadPart();
@@ -238,6 +237,17 @@ final class EventPosts {
     } catch (IOException | Problem unreadable) {
       refusal.addSuppressed(unreadable);
       return RefusedPost.unread();
+    }
+  }
+
+  private static Optional<byte[]> bodyIfThereIsRoom(Request request) throws IOException {
+    try {
+      byte[] body = request.body(Ingest.MAX_BODY_BYTES, TOO_LARGE);
+      request.memory().reserve(RecordJson.heapOfParsers(body));
+      return Optional.of(body);
+    } catch (Problem _) {
+      // Its start will do, and its writer is told of the first refusal.
+      return Optional.empty();
     }
   }
 
