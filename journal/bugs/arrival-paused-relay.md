@@ -35,6 +35,8 @@ A model that tested 2ac8620d found two more cases. W205: a post hung at a proces
 **Fix.** The processes [watch each other in a ring](../writers-and-watermarks.md#doubts), and every source hears of a silence. Sources with times stay `retry` behind, named writers included. By arrival, each such gap lasts for at least `retry`.
 We had held that no design could cover a process which has passed nothing on, since no node is missing then. But promise 4 lets a verdict be late or `undecided` under any fault, and a silent process is one.
 
+With that, a paid sale was no longer `broken`, but its verdict took over a minute. The process had woken after 8 s and passed on the post that its writer had long given up, and a source of `"any"` waits for a newcomer that repeats a post. So a process now refuses the posts at hand after a pause of 2 s, where it was 10 s.
+
 A source by arrival also remembers each writer's last token for a minute. If that is revoked, its time is a gap until the writer is back or is skipped. The operator's act makes the gap, and no use of the token does, so A3 holds.
 
 **Cost.** By arrival, the restart of any process leaves a gap of twice `retry`.

@@ -4,8 +4,8 @@
 
 **Cause.** The Python client sent again with nothing to know a repeat by. So did the JDK's client, as it forwarded.
 
-**Fix.** A source with no ids remembers a digest of each `Idempotency-Key` and body, and the client sends one. Forwarding streams the body, which the JDK never repeats. A process that has just stood still for 10 s forwards nothing for 3 s, since the key of a post that waited there may be forgotten.
+**Fix.** A source with no ids remembers a digest of each `Idempotency-Key` and body, and the client sends one. Forwarding streams the body, which the JDK never repeats. A process that has just stood still for 10 s (now 2 s) forwards nothing for 3 s, since the key of a post that waited there may be forgotten.
 
 **Cost and limits.** One id for each post, for two minutes.
 
-**Test.** `LiveSourceTest`, `PeersTest`, `AgreedClockTest`, `PythonClientTest`.
+**Test.** `LiveSourceTest`, `PeersTest`, `ProcessWatchTest`, `PythonClientTest`.

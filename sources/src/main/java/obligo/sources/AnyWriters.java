@@ -18,7 +18,7 @@ final class AnyWriters extends GuessedWriters {
   }
 
   @Override
-  public Stream<Watermark> watermarks(long takenUntilMs, long nowMs) {
+  Stream<Watermark> watermarks(long takenUntilMs, long nowMs) {
     if (whyHeld().isEmpty()) {
       steady.advanceTo(state.writersTimeMs(nowMs));
     }
@@ -29,17 +29,12 @@ final class AnyWriters extends GuessedWriters {
   }
 
   @Override
-  public int rankOf(String writer) {
-    return 0;
-  }
-
-  @Override
-  public void begin(long lastServedMs, long nowMs) {
+  void begin(long lastServedMs, long nowMs) {
     steady.forEach(holes::inherit);
   }
 
   @Override
-  public long endOfLossAtARestore(long nowMs) {
+  long endOfLossAtARestore(long nowMs) {
     return SourceState.UNTIL_TOLD_MS;
   }
 
@@ -61,7 +56,7 @@ final class AnyWriters extends GuessedWriters {
   }
 
   @Override
-  public void refusedUntilASeal(String writer, List<SourceRecord> records, long nowMs) {
+  void refusedUntilASeal(String writer, List<SourceRecord> records, long nowMs) {
     super.refusedUntilASeal(writer, records, nowMs);
     posted(writer, nowMs, SourceRecord.oldestMs(records, nowMs), false, nowMs);
   }
@@ -74,21 +69,21 @@ final class AnyWriters extends GuessedWriters {
   }
 
   @Override
-  public void skipTo(long timeMs) {
+  void skipTo(long timeMs) {
     steady.forEach((writer, _) -> holes.forget(writer));
     steady.skipTo(timeMs, state.writersClock.lagMs());
     state.writersClock.startAgain();
   }
 
   @Override
-  public Waiting waiting(long nowMs) {
+  Waiting waiting(long nowMs) {
     long clockMs = state.writersTimeMs(nowMs);
     List<String> silent = steady.silent(clockMs);
     return new Waiting(
         aboutSilent(silent)
             .or(() -> aboutSlow(steady.behind(clockMs - latenessMs())))
             .or(() -> state.writersClock.aboutLag(latenessMs()))
-            .or(() -> state.frontiers.waiting(nowMs).why()),
+            .or(() -> super.waiting(nowMs).why()),
         silent.size(),
         silent.isEmpty() ? 0 : state.source.timing().maxLatenessMs(),
         steady.isAnyLost(clockMs, state.lostUntilMs));

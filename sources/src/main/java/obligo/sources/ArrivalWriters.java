@@ -12,7 +12,7 @@ import obligo.sources.LiveSource.Post;
  * Writers whose events happen when they arrive, so that the clock is their watermark. What is sent
  * again happens when it arrives again, so nothing is waited for, and all {@link Outages} are gaps.
  */
-final class ArrivalWriters implements WriterPolicy {
+final class ArrivalWriters extends WriterPolicy {
   static final int TAG = 5;
 
   /** The posts of one restatement follow each other within this time. */
@@ -29,51 +29,35 @@ final class ArrivalWriters implements WriterPolicy {
     static final Restatement NONE = new Restatement(0, 0, false);
   }
 
-  private final SourceState state;
   private final EpochTimes times;
   private final long retryMs;
   private final Outages outages;
   private Restatement restatement = Restatement.NONE;
 
   ArrivalWriters(SourceState state) {
-    this.state = state;
+    super(state);
     times = state.source.times();
     retryMs = state.source.timing().retryMs();
     outages = new Outages(state.hold);
   }
 
   @Override
-  public Stream<Watermark> watermarks(long takenUntilMs, long nowMs) {
+  Stream<Watermark> watermarks(long takenUntilMs, long nowMs) {
     long reachedMs = state.frontiers.reachedByAll(nowMs) - latenessMs();
     return Stream.of(
         Watermark.at(restatement.isOpen ? Math.min(reachedMs, restatement.fromMs) : reachedMs));
   }
 
   @Override
-  public long latenessMs() {
-    return state.lateness.ms();
-  }
-
-  @Override
-  public long claimedBy(String writer, long clockMs) {
-    return state.frontiers.claimedBy(writer, clockMs);
-  }
-
-  @Override
-  public boolean isSlowest(long claimedMs) {
-    return state.frontiers.before(claimedMs).isEmpty();
-  }
-
-  @Override
-  public int rankOf(String writer) {
+  int rankOf(String writer) {
     return 0;
   }
 
   @Override
-  public Waiting waiting(long nowMs) {
+  Waiting waiting(long nowMs) {
     Set<String> lockedOut = state.lockedOut.view().keySet();
     return lockedOut.isEmpty()
-        ? state.frontiers.waiting(nowMs)
+        ? super.waiting(nowMs)
         : new Waiting(
             Optional.of(
                 "the tokens of these writers were revoked: %s. Its epochs end as gaps until each posts with a new one, or is given up with ./obligo skip and --as gap"
@@ -84,7 +68,7 @@ final class ArrivalWriters implements WriterPolicy {
   }
 
   @Override
-  public Coverage.Epochs delayedEpochs() {
+  Coverage.Epochs delayedEpochs() {
     long sealedUntilMs = state.sealedUntilMs();
     if (state.delayedUntilMs > sealedUntilMs) {
       return new Coverage.Epochs(
@@ -98,22 +82,22 @@ final class ArrivalWriters implements WriterPolicy {
   }
 
   @Override
-  public void begin(long lastServedMs, long nowMs) {
+  void begin(long lastServedMs, long nowMs) {
     outages.begin(lastServedMs, !state.counts.equals(RecordCounts.NONE), nowMs);
   }
 
   @Override
-  public void noteUnknownPast(long nowMs) {
+  void noteUnknownPast(long nowMs) {
     state.firstWatch.beginsBy(nowMs);
   }
 
   @Override
-  public long endOfLossAtARestore(long nowMs) {
+  long endOfLossAtARestore(long nowMs) {
     return SourceState.UNTIL_TOLD_MS;
   }
 
   @Override
-  public void advanceTo(long nowMs) {
+  void advanceTo(long nowMs) {
     outages.advanceTo(nowMs);
     if (!state.lockedOut.view().isEmpty()) {
       outages.refused(nowMs + retryMs);
@@ -128,7 +112,7 @@ final class ArrivalWriters implements WriterPolicy {
 
   /** Deadlines must not pass for a leap, so the epochs that it leapt over are gaps. */
   @Override
-  public void clockLeapt(long ms, long nowMs) {
+  void clockLeapt(long ms, long nowMs) {
     outages.clockLeapt(ms);
     if (ms > SourceState.SLIGHT_LEAP_MS) {
       state.noteLoss(nowMs);
@@ -136,7 +120,7 @@ final class ArrivalWriters implements WriterPolicy {
   }
 
   @Override
-  public Post admit(Post post, long nowMs) {
+  Post admit(Post post, long nowMs) {
     List<SourceRecord> records = new ArrayList<>(post.records().size());
     long restatedMs = restatement.isOpen ? restatement.fromMs : 0;
     for (SourceRecord record : post.records()) {
@@ -154,7 +138,7 @@ final class ArrivalWriters implements WriterPolicy {
   }
 
   @Override
-  public void took(Post post, Batcher.Placed placed, long nowMs) {
+  void took(Post post, Batcher.Placed placed, long nowMs) {
     state.firstWatch.saw(post.records(), 0, state.batcher.nextEpoch());
     state.lockedOut.remove(post.writer());
     state.frontiers.wrote(post.writer(), post.newestMs());
@@ -183,13 +167,13 @@ final class ArrivalWriters implements WriterPolicy {
   }
 
   @Override
-  public void skipTo(long timeMs) {
+  void skipTo(long timeMs) {
     state.lockedOut.removeIf(_ -> true);
     state.source.timing().writers().forEach(name -> state.frontiers.isAlive(name, timeMs));
   }
 
   @Override
-  public void refused(String writer, RefusedPost post, long nowMs) {
+  void refused(String writer, RefusedPost post, long nowMs) {
     if (writer.equals(LiveSource.NO_WRITER)) {
       outages.refused(nowMs + retryMs);
     } else {
@@ -199,35 +183,35 @@ final class ArrivalWriters implements WriterPolicy {
   }
 
   @Override
-  public void refusedUntilASeal(String writer, List<SourceRecord> records, long nowMs) {
+  void refusedUntilASeal(String writer, List<SourceRecord> records, long nowMs) {
     outages.refused(nowMs + retryMs);
   }
 
   @Override
-  public void noteSilentProcess(String process, long nowMs) {
+  void noteSilentProcess(String process, long nowMs) {
     state.hold.refused("or perhaps hangs at %s, which does not answer".formatted(process));
     outages.refused(nowMs + retryMs);
   }
 
   @Override
-  public void noteLockedOut(String writer, long nowMs) {
+  void noteLockedOut(String writer, long nowMs) {
     state.hold.refused("the token of %s was revoked".formatted(writer));
     state.lockedOut.put(writer, nowMs);
     outages.refused(nowMs + retryMs);
   }
 
   @Override
-  public void noteSilentReplica(long nowMs) {
+  void noteSilentReplica(long nowMs) {
     outages.missedAReplica(retryMs, nowMs);
   }
 
   @Override
-  public void noteThatAllReplicasAnswer(long nowMs) {
+  void noteThatAllReplicasAnswer(long nowMs) {
     outages.heardAllReplicas(nowMs);
   }
 
   @Override
-  public void finishedSaving(long beganMs, long nowMs) {
+  void finishedSaving(long beganMs, long nowMs) {
     outages.waited(nowMs - beganMs, nowMs);
   }
 }

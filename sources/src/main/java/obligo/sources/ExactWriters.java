@@ -25,7 +25,7 @@ import obligo.sources.LiveSource.Post;
  * writer = next until hasEnded from skipped lastPost
  * </pre>
  */
-final class ExactWriters implements WriterPolicy {
+final class ExactWriters extends WriterPolicy {
   static final int TAG = 3;
 
   /**
@@ -62,12 +62,11 @@ final class ExactWriters implements WriterPolicy {
     }
   }
 
-  private final SourceState state;
   private final SavedMap<Writer> writers;
   private final List<String> listed;
 
   ExactWriters(SourceState state) {
-    this.state = state;
+    super(state);
     writers = state.exactWriters;
     listed = state.source.timing().writers();
   }
@@ -87,22 +86,22 @@ final class ExactWriters implements WriterPolicy {
   }
 
   @Override
-  public Stream<Watermark> watermarks(long takenUntilMs, long nowMs) {
+  Stream<Watermark> watermarks(long takenUntilMs, long nowMs) {
     return names().map(name -> Watermark.at(writer(name).watermarkMs()));
   }
 
   @Override
-  public long latenessMs() {
+  long latenessMs() {
     return 0;
   }
 
   @Override
-  public long claimedBy(String name, long clockMs) {
+  long claimedBy(String name, long clockMs) {
     return Math.min(clockMs, writer(name).watermarkMs());
   }
 
   @Override
-  public boolean isSlowest(long claimedMs) {
+  boolean isSlowest(long claimedMs) {
     return before(claimedMs).isEmpty();
   }
 
@@ -111,12 +110,7 @@ final class ExactWriters implements WriterPolicy {
   }
 
   @Override
-  public int rankOf(String name) {
-    return Math.max(0, listed.indexOf(name));
-  }
-
-  @Override
-  public Waiting waiting(long nowMs) {
+  Waiting waiting(long nowMs) {
     List<String> silent = before(nowMs - Frontiers.SILENT_AFTER_MS);
     return new Waiting(
         Optional.of(
@@ -127,23 +121,23 @@ final class ExactWriters implements WriterPolicy {
   }
 
   @Override
-  public void begin(long lastServedMs, long nowMs) {
+  void begin(long lastServedMs, long nowMs) {
     watchIfAllHaveJoined();
   }
 
   @Override
-  public void noteUnknownPast(long nowMs) {
+  void noteUnknownPast(long nowMs) {
     state.firstWatch.beginsBy(SourceState.UNTIL_TOLD_MS);
   }
 
   /** A lost post may have held any time that the source would have taken. */
   @Override
-  public long endOfLossAtARestore(long nowMs) {
+  long endOfLossAtARestore(long nowMs) {
     return nowMs + state.source.timing().maxAheadMs();
   }
 
   @Override
-  public Post admit(Post post, long nowMs) {
+  Post admit(Post post, long nowMs) {
     Numbered numbered = post.numbered();
     if (numbered == null) {
       if (!post.records().isEmpty()) {
@@ -195,7 +189,7 @@ final class ExactWriters implements WriterPolicy {
   }
 
   @Override
-  public boolean isRepeat(Post post) {
+  boolean isRepeat(Post post) {
     Numbered numbered = post.numbered();
     Writer writer = writer(post.writer());
     return numbered != null
@@ -204,7 +198,7 @@ final class ExactWriters implements WriterPolicy {
   }
 
   @Override
-  public void took(Post post, Batcher.Placed placed, long nowMs) {
+  void took(Post post, Batcher.Placed placed, long nowMs) {
     Numbered numbered = post.numbered();
     Writer before = writer(post.writer());
     if (numbered == null || numbered.seq() < before.position.next()) {
@@ -250,7 +244,7 @@ final class ExactWriters implements WriterPolicy {
   }
 
   @Override
-  public void skipTo(long timeMs) {
+  void skipTo(long timeMs) {
     for (String name : names().toList()) {
       Writer writer = writer(name);
       if (listed.contains(name)) {

@@ -9,51 +9,35 @@ import obligo.sources.LiveSource.Post;
  * casts doubt on such a guess: an outage of the source, a refused post, a silent process at which
  * posts may hang, and a {@linkplain Holes hole} in a writer's times.
  */
-abstract sealed class GuessedWriters implements WriterPolicy permits NamedWriters, AnyWriters {
+abstract sealed class GuessedWriters extends WriterPolicy permits NamedWriters, AnyWriters {
   private static final long SILENCE_IS_NOTICED_WITHIN_MS = 1000;
 
-  final SourceState state;
   final Holes holes;
 
   GuessedWriters(SourceState state) {
-    this.state = state;
+    super(state);
     holes = new Holes(state);
   }
 
   @Override
-  public long latenessMs() {
-    return state.lateness.ms();
-  }
-
-  @Override
-  public long claimedBy(String writer, long clockMs) {
-    return state.frontiers.claimedBy(writer, clockMs);
-  }
-
-  @Override
-  public boolean isSlowest(long claimedMs) {
-    return state.frontiers.before(claimedMs).isEmpty();
-  }
-
-  @Override
-  public Optional<String> whyHeld() {
+  Optional<String> whyHeld() {
     return state.hold.reason();
   }
 
   @Override
-  public void noteUnknownPast(long nowMs) {
+  void noteUnknownPast(long nowMs) {
     state.firstWatch.beginsBy(nowMs);
   }
 
   @Override
-  public void advanceTo(long nowMs) {
+  void advanceTo(long nowMs) {
     if (whyHeld().isPresent()) {
       holes.endAllRuns();
     }
   }
 
   @Override
-  public final void took(Post post, Batcher.Placed placed, long nowMs) {
+  final void took(Post post, Batcher.Placed placed, long nowMs) {
     state.doubts.saved(post.records());
     state.firstWatch.saw(post.records(), post.untilMs(), state.batcher.nextEpoch());
     long[] timesMs = credibleTimesMs(post);
@@ -89,7 +73,7 @@ abstract sealed class GuessedWriters implements WriterPolicy permits NamedWriter
   }
 
   @Override
-  public void refused(String writer, RefusedPost post, long nowMs) {
+  void refused(String writer, RefusedPost post, long nowMs) {
     long clockMs = state.writersTimeMs(nowMs);
     if (post.mayHoldEvents() && post.untilMs(clockMs) >= state.sealedUntilMs()) {
       long fromMs = post.fromMs(state.sealedUntilMs());
@@ -98,19 +82,19 @@ abstract sealed class GuessedWriters implements WriterPolicy permits NamedWriter
   }
 
   @Override
-  public void refusedUntilASeal(String writer, List<SourceRecord> records, long nowMs) {
+  void refusedUntilASeal(String writer, List<SourceRecord> records, long nowMs) {
     refused(writer, RefusedPost.of(records), nowMs);
     state.frontiers.hasBacklog(SourceRecord.oldestMs(records, nowMs), nowMs);
   }
 
   @Override
-  public void noteSilentReplica(long nowMs) {
+  void noteSilentReplica(long nowMs) {
     state.doubts.awaited.add(
         state.writersTimeMs(nowMs) - SILENCE_IS_NOTICED_WITHIN_MS - latenessMs(), nowMs);
   }
 
   @Override
-  public void finishedSaving(long beganMs, long nowMs) {
+  void finishedSaving(long beganMs, long nowMs) {
     if (state.hold.isStall(nowMs - beganMs)) {
       state.frontiers.hasBacklog(state.writersTimeMs(beganMs), nowMs);
     }

@@ -17,24 +17,14 @@ final class NamedWriters extends GuessedWriters {
   }
 
   @Override
-  public Stream<Watermark> watermarks(long takenUntilMs, long nowMs) {
+  Stream<Watermark> watermarks(long takenUntilMs, long nowMs) {
     long clockMs = Math.min(takenUntilMs, nowMs);
     return names.stream()
         .map(name -> Watermark.at(state.frontiers.reachedBy(name, clockMs) - latenessMs()));
   }
 
   @Override
-  public int rankOf(String writer) {
-    return Math.max(0, names.indexOf(writer));
-  }
-
-  @Override
-  public Waiting waiting(long nowMs) {
-    return state.frontiers.waiting(nowMs);
-  }
-
-  @Override
-  public void begin(long lastServedMs, long nowMs) {
+  void begin(long lastServedMs, long nowMs) {
     names.forEach(name -> holes.inherit(name, claimedBy(name, nowMs)));
   }
 
@@ -45,7 +35,7 @@ final class NamedWriters extends GuessedWriters {
   }
 
   @Override
-  public void skipTo(long timeMs) {
+  void skipTo(long timeMs) {
     for (String name : names) {
       state.frontiers.isAlive(name, timeMs);
       holes.forget(name);

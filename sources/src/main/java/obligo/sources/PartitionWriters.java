@@ -9,15 +9,14 @@ import obligo.sources.LiveSource.Post;
  * keeps what was not taken, so no outage or refusal holds its seals. A partition has come as far as
  * its {@link CredibleTimes}, and none further than the {@link BrokerOutages} allow.
  */
-final class PartitionWriters implements WriterPolicy {
-  private final SourceState state;
+final class PartitionWriters extends WriterPolicy {
 
   PartitionWriters(SourceState state) {
-    this.state = state;
+    super(state);
   }
 
   @Override
-  public Stream<Watermark> watermarks(long takenUntilMs, long nowMs) {
+  Stream<Watermark> watermarks(long takenUntilMs, long nowMs) {
     long clockMs = state.writersTimeMs(Math.min(takenUntilMs, nowMs));
     long watchedMs = state.offsets.scannedUntilMs().orElse(Long.MAX_VALUE);
     return LongStream.of(state.frontiers.reachedByAll(clockMs), watchedMs)
@@ -25,45 +24,30 @@ final class PartitionWriters implements WriterPolicy {
   }
 
   @Override
-  public long latenessMs() {
-    return state.lateness.ms();
-  }
-
-  @Override
-  public long claimedBy(String writer, long clockMs) {
-    return state.frontiers.claimedBy(writer, clockMs);
-  }
-
-  @Override
-  public boolean isSlowest(long claimedMs) {
-    return state.frontiers.before(claimedMs).isEmpty();
-  }
-
-  @Override
-  public int rankOf(String writer) {
+  int rankOf(String writer) {
     return Integer.parseInt(writer);
   }
 
   @Override
-  public Waiting waiting(long nowMs) {
-    Waiting named = state.frontiers.waiting(nowMs);
+  Waiting waiting(long nowMs) {
+    Waiting named = super.waiting(nowMs);
     return new Waiting(
         state.writersClock.aboutLag(latenessMs()).or(named::why), named.silentWriters());
   }
 
   @Override
-  public void begin(long lastServedMs, long nowMs) {
+  void begin(long lastServedMs, long nowMs) {
     state.frontiers.keepOnly(state.offsets.writers());
   }
 
   @Override
-  public void advanceTo(long nowMs) {
+  void advanceTo(long nowMs) {
     state.hold.topicIsReadUntil(
         Math.max(state.sealedUntilMs(), state.frontiers.reachedByAll(nowMs)));
   }
 
   @Override
-  public void took(Post post, Batcher.Placed placed, long nowMs) {
+  void took(Post post, Batcher.Placed placed, long nowMs) {
     state.firstWatch.saw(post.records(), 0, state.batcher.nextEpoch());
     long newestMs = post.newestMs();
     if (newestMs > 0 && state.source.takesSilenceForIdleness()) {
@@ -72,7 +56,7 @@ final class PartitionWriters implements WriterPolicy {
   }
 
   @Override
-  public void skipTo(long timeMs) {
+  void skipTo(long timeMs) {
     state.writersClock.startAgain();
   }
 }

@@ -10,7 +10,8 @@ import obligo.sources.LiveSource.Post;
  * keeps what a successor needs in the {@link SourceState}, and leaves the seals to the {@link
  * Sealer}. A policy that has cause to distrust its own watermarks says so in the {@link Doubts}.
  */
-interface WriterPolicy {
+abstract sealed class WriterPolicy
+    permits ExactWriters, GuessedWriters, ArrivalWriters, PartitionWriters {
   /**
    * Whom the source waits for, for its status.
    *
@@ -21,6 +22,12 @@ interface WriterPolicy {
     Waiting(Optional<String> why, int silentWriters) {
       this(why, silentWriters, 0, false);
     }
+  }
+
+  final SourceState state;
+
+  WriterPolicy(SourceState state) {
+    this.state = state;
   }
 
   static WriterPolicy of(SourceState state) {
@@ -40,81 +47,91 @@ interface WriterPolicy {
    *
    * @param takenUntilMs every post that arrived before this has been taken or refused
    */
-  Stream<Watermark> watermarks(long takenUntilMs, long nowMs);
+  abstract Stream<Watermark> watermarks(long takenUntilMs, long nowMs);
 
   /** How far the watermarks are kept behind the times that the writers have stated. */
-  long latenessMs();
+  long latenessMs() {
+    return state.lateness.ms();
+  }
 
   /** The time that one writer has stated, as far as the clock has come. */
-  long claimedBy(String writer, long clockMs);
+  long claimedBy(String writer, long clockMs) {
+    return state.frontiers.claimedBy(writer, clockMs);
+  }
 
   /** Whether no writer has stated less than this. */
-  boolean isSlowest(long claimedMs);
+  boolean isSlowest(long claimedMs) {
+    return state.frontiers.before(claimedMs).isEmpty();
+  }
 
   /** What orders a writer's events among those of the same time. */
-  int rankOf(String writer);
+  int rankOf(String writer) {
+    return Math.max(0, state.source.timing().writers().indexOf(writer));
+  }
 
-  Waiting waiting(long nowMs);
+  Waiting waiting(long nowMs) {
+    return state.frontiers.waiting(nowMs);
+  }
 
   /** Why no watermark counts for now, if that is so. */
-  default Optional<String> whyHeld() {
+  Optional<String> whyHeld() {
     return Optional.empty();
   }
 
-  default Coverage.Epochs delayedEpochs() {
+  Coverage.Epochs delayedEpochs() {
     return Coverage.Epochs.NONE;
   }
 
   /** A leader begins, and the state is as its predecessors left it. */
-  default void begin(long lastServedMs, long nowMs) {}
+  void begin(long lastServedMs, long nowMs) {}
 
   /** The source serves for the first time, beside a system that may have been running. */
-  default void noteUnknownPast(long nowMs) {}
+  void noteUnknownPast(long nowMs) {}
 
   /** The journal is an old copy. Returns until when it may lack events. */
-  default long endOfLossAtARestore(long nowMs) {
+  long endOfLossAtARestore(long nowMs) {
     return nowMs;
   }
 
-  default void advanceTo(long nowMs) {}
+  void advanceTo(long nowMs) {}
 
-  default void clockLeapt(long ms, long nowMs) {}
+  void clockLeapt(long ms, long nowMs) {}
 
   /** Gives the post as it is to be saved, or throws {@link OutOfTurn}. It changes nothing. */
-  default Post admit(Post post, long nowMs) {
+  Post admit(Post post, long nowMs) {
     return post;
   }
 
   /** Whether it knows an admitted post to be saved already. */
-  default boolean isRepeat(Post post) {
+  boolean isRepeat(Post post) {
     return false;
   }
 
   /** An admitted post has been placed, and what this changes is saved with it. */
-  void took(Post post, Batcher.Placed placed, long nowMs);
+  abstract void took(Post post, Batcher.Placed placed, long nowMs);
 
   /** All until then has been given up, and ends as gaps. */
-  void skipTo(long timeMs);
+  abstract void skipTo(long timeMs);
 
   /** See {@link LiveSource#refused(String, String, RefusedPost, long)}. */
-  default void refused(String writer, RefusedPost post, long nowMs) {}
+  void refused(String writer, RefusedPost post, long nowMs) {}
 
   /** These records of open epochs must wait until seals have made room. */
-  default void refusedUntilASeal(String writer, List<SourceRecord> records, long nowMs) {}
+  void refusedUntilASeal(String writer, List<SourceRecord> records, long nowMs) {}
 
   /** See {@link LiveSource#noteSilentReplica}. */
-  default void noteSilentReplica(long nowMs) {}
+  void noteSilentReplica(long nowMs) {}
 
   /** See {@link LiveSource#noteSilentProcess}. */
-  default void noteSilentProcess(String process, long nowMs) {
+  void noteSilentProcess(String process, long nowMs) {
     noteSilentReplica(nowMs);
   }
 
   /** See {@link LiveSource#noteLockedOut}. */
-  default void noteLockedOut(String writer, long nowMs) {}
+  void noteLockedOut(String writer, long nowMs) {}
 
-  default void noteThatAllReplicasAnswer(long nowMs) {}
+  void noteThatAllReplicasAnswer(long nowMs) {}
 
   /** See {@link LiveSource#finishedSaving}. */
-  default void finishedSaving(long beganMs, long nowMs) {}
+  void finishedSaving(long beganMs, long nowMs) {}
 }

@@ -193,7 +193,8 @@ class ExactWritersTest {
     node.post("a", 1, 100_000, "");
     node.post("a", 2, 200_000, "");
     node.runUntil(201_000);
-    assertThat(node.startsOf(it -> it.restate() && it.forStates().end() == Batch.End.SEAL)).isEmpty();
+    assertThat(node.startsOf(it -> it.restate() && it.forStates().end() == Batch.End.SEAL))
+        .isEmpty();
     assertThat(node.startsOf(it -> it.end() == Batch.End.SEAL)).startsWith(100_000L);
   }
 

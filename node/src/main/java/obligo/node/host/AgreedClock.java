@@ -3,7 +3,6 @@ package obligo.node.host;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -27,9 +26,6 @@ public final class AgreedClock {
   private static final long SLOW_CALL_MS = 250;
   private static final long PREFER_A_FAST_CALL_FOR_MS = 30_000;
 
-  private static final long LONG_PAUSE_MS = 10_000;
-  private static final long WAKING_MS = 3000;
-
   /** By then the monotonic clock may have drifted by about the bound. */
   private static final long FORGET_MS = 600_000;
 
@@ -51,11 +47,6 @@ public final class AgreedClock {
   private long steadyOffsetMs;
   private long steadySinceMs;
 
-  /** A slow start is no pause. */
-  private OptionalLong tendedMs = OptionalLong.empty();
-
-  private long awakeMs;
-
   AgreedClock(
       List<String> peers,
       Function<String, CompletableFuture<Long>> ask,
@@ -66,7 +57,6 @@ public final class AgreedClock {
     this.monotonicMs = monotonicMs;
     this.ownMs = ownMs;
     steadySinceMs = monotonicMs.getAsLong();
-    awakeMs = steadySinceMs;
     steadyOffsetMs = ownMs.getAsLong() - steadySinceMs;
   }
 
@@ -74,15 +64,6 @@ public final class AgreedClock {
   synchronized void tend() {
     peers.forEach(Peer::askIfDue);
     var _ = now();
-    long nowMs = monotonicMs.getAsLong();
-    awakeMs = nowMs - tendedMs.orElse(nowMs) > LONG_PAUSE_MS ? nowMs + WAKING_MS : awakeMs;
-    tendedMs = OptionalLong.of(nowMs);
-  }
-
-  /** Whether the requests at hand may have waited through a long pause of this process. */
-  public synchronized boolean hasJustStoodStill() {
-    long nowMs = monotonicMs.getAsLong();
-    return nowMs - tendedMs.orElse(nowMs) > LONG_PAUSE_MS || nowMs < awakeMs;
   }
 
   /** Whether another clock has been heard. Until then {@link #nowMs} is just the process's own. */

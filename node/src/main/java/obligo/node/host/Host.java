@@ -278,6 +278,11 @@ public final class Host implements AutoCloseable {
     return lease.awaitFreshRefusal();
   }
 
+  /** See {@link ProcessWatch#hasJustStoodStill}. It is known only if some source needs it. */
+  public boolean hasJustStoodStill() {
+    return silences.watch.hasJustStoodStill();
+  }
+
   /** Waits until this process must stop, and says why. */
   public BadInput awaitFatal() {
     return fatal.join();

@@ -20,6 +20,11 @@ final class ProcessWatch {
   /** After a longer pause of its own, it knows nothing of the others. */
   private static final long LONGEST_PAUSE_MS = 500;
 
+  /** After a longer one, writers have given up on the posts at hand, and it refuses those. */
+  private static final long LONG_PAUSE_MS = 2000;
+
+  private static final long WAKING_MS = 3000;
+
   private record Silence(String process, long noticedMs) {}
 
   private final String self;
@@ -28,7 +33,11 @@ final class ProcessWatch {
   private final Consumer<String> announce;
   private final LongSupplier monotonicMs;
   private Map<String, Heartbeat> watched = new HashMap<>();
-  private long tickedMs;
+
+  /** A slow start is no pause. */
+  private volatile long tickedMs = Long.MAX_VALUE;
+
+  private volatile long awakeMs = Long.MIN_VALUE;
   private volatile @Nullable Silence newest;
 
   /** {@code announce} must bring a name to {@link #hear} at every process that has a source. */
@@ -48,7 +57,10 @@ final class ProcessWatch {
   /** One thread must call it several times a second. */
   void tick() {
     long nowMs = monotonicMs.getAsLong();
-    boolean hasPaused = nowMs - tickedMs > LONGEST_PAUSE_MS;
+    boolean hasPaused = tickedMs < nowMs - LONGEST_PAUSE_MS;
+    if (tickedMs < nowMs - LONG_PAUSE_MS) {
+      awakeMs = nowMs + WAKING_MS;
+    }
     tickedMs = nowMs;
     List<String> all = ring.get();
     int own = all.indexOf(self);
@@ -70,6 +82,12 @@ final class ProcessWatch {
         announce.accept(name);
       }
     }
+  }
+
+  /** Whether the requests at hand may have waited through a long pause. Any thread may ask. */
+  boolean hasJustStoodStill() {
+    long nowMs = monotonicMs.getAsLong();
+    return tickedMs < nowMs - LONG_PAUSE_MS || nowMs < awakeMs;
   }
 
   /** Any thread may tell it. */

@@ -76,8 +76,9 @@ final class EventPosts {
   private void forward(Request request, int node, URI redirect) throws IOException {
     try {
       var _ = request.body(Ingest.MAX_BODY_BYTES, TOO_LARGE);
-      if (host.clock().hasJustStoodStill()) {
-        // Its writer may have saved it elsewhere so long ago that the leader has forgotten its ids.
+      if (host.hasJustStoodStill()) {
+        // Its writer may have saved it elsewhere. The leader would take it for a new attempt, or
+        // even for a new post.
         throw Problem.unavailable("this process has stood still, so the post may be an old one");
       }
       leaders.forward(request, node, redirect);

@@ -53,19 +53,6 @@ class AgreedClockTest {
     assertThat(clock.laterMs()).isEqualTo(9000);
   }
 
-  @Test
-  void aLongPauseIsKnownAtOnceAndForAMomentMore() {
-    AgreedClock clock = among("1000", "1000");
-    clock.tend();
-    assertThat(clock.hasJustStoodStill()).isFalse();
-    elapsedMs += 600_000;
-    for (int second = 0; second < 3; second++, elapsedMs += 1000) {
-      assertThat(clock.hasJustStoodStill()).isTrue();
-      clock.tend();
-    }
-    assertThat(clock.hasJustStoodStill()).isFalse();
-  }
-
   /** Each peer is named after its time. */
   private AgreedClock among(String... peers) {
     return new AgreedClock(

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProcessWatchTest {
   private final Set<String> down = new HashSet<>();
@@ -58,6 +60,20 @@ class ProcessWatchTest {
     down.clear();
     runFor(5_000);
     assertThat(announced).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2_500, 600_000})
+  void aLongPauseIsKnownAtOnceAndForAMomentMore(int pauseMs) {
+    nowMs += pauseMs;
+    runFor(100);
+    assertThat(watch.hasJustStoodStill()).isFalse();
+    nowMs += pauseMs;
+    for (int second = 0; second < 3; second++) {
+      assertThat(watch.hasJustStoodStill()).isTrue();
+      runFor(1_000);
+    }
+    assertThat(watch.hasJustStoodStill()).isFalse();
   }
 
   @Test
