@@ -23,4 +23,6 @@
 
 What is left is to save the offsets outside the site before each such seal. That puts another site's log in the way of the seals, as `--journal sites` does, and was not built.
 
+So the proof holds for any second reading, but not for any design. The offsets could also travel with the node's watermark into the verdict log, which would add no wait. That changes the journal, the engine and the log, and was not built either. Every such message breaks the assumption of `"lateness"`, which `check` and `status` name, or was kept by a producer in an outage.
+
 The fix stays, since the old bug was worse. It dropped any late message from before the loss with no sign, while a repeat raises an alert.

@@ -5,7 +5,6 @@ Each is the remainder of a fixed bug, or was seen once. Most were found by readi
 ## Sources
 
 - If one copy of a journal outlives its site, an event that it had taken by `"arrival"` and not yet sealed can get no verdict ([stranded events](a-surviving-copy-stranded-its-unsealed-events.md)).
-- Over 100,000 repeats far behind their originals in a Kafka backlog can leave a needless gap ([repeats](repeats-in-a-backlog-became-a-gap.md)).
 - If two of a source's three seats share a site, moving both while its writers are silent leaves a needless gap ([survivor](a-survivor-hid-a-lost-sites-time.md)).
 
 ## Others

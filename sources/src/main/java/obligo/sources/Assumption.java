@@ -19,6 +19,10 @@ public enum Assumption {
       "\"writers\": \"any\"",
       "no writer is cut off before the node knows it, and the nodes' clocks are right at first",
       Source::isByClock),
+  KAFKA(
+      "\"from\": \"kafka\"",
+      "producers drop nothing in an outage within \"max_outage\", and Kafka loses or compacts nothing unseen",
+      Source::isOfATopic),
   IDLE_CUT(
       "\"idle\": \"cut\"",
       "no producer is cut off from the brokers, and the nodes' clocks are right at first",

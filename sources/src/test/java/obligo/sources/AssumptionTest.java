@@ -23,6 +23,7 @@ class AssumptionTest {
         .containsExactly(
             "  \"lateness\" at b, c",
             "  \"writers\": \"any\" at b",
+            "  \"from\": \"kafka\" at c",
             "  \"idle\": \"cut\" at c",
             "  \"time\": \"arrival\" at a");
   }
