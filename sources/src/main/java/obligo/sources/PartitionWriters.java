@@ -7,7 +7,7 @@ import obligo.sources.LiveSource.Post;
 /**
  * The partitions of a topic, each a named writer that a {@link TopicSource} posts for. A topic
  * keeps what was not taken, so no outage or refusal holds its seals. A partition has come as far as
- * its {@link CredibleTimes}, and none further than the {@link BrokerOutages} allow.
+ * its {@link CredibleTimes}, and none further than the {@link TopicWatch} allows.
  */
 final class PartitionWriters extends WriterPolicy {
 

@@ -21,9 +21,9 @@ import obligo.sources.Offsets.Mark;
  * repeat in another partition comes while its id is remembered. A record that waits still shows how
  * far its partition has come.
  *
- * <p>It seals only what it could have seen. A partition that has lost messages comes no further
- * until a gap covers them, and no seal passes one of the {@link BrokerOutages} before its backlog
- * is saved, or a {@link BacklogScan} has looked through it.
+ * <p>It decides no seal. It tells the {@link PartitionWriters} how far each partition has come, and
+ * one that has lost messages comes no further until a gap covers them. The {@link TopicWatch} tells
+ * them of outages.
  */
 public final class TopicSource {
   static final long MOST_LEAD_MS = 10_000;
@@ -53,7 +53,7 @@ public final class TopicSource {
   private final Offsets offsets;
   private final Frontiers frontiers;
   private final Consumer<Batcher.Placed> journal;
-  private final BrokerOutages outages;
+  private final TopicWatch watch;
 
   /** By partition, what is wrong with the message at its offset. */
   private final Map<Integer, Flaw> flaws = new TreeMap<>();
@@ -65,7 +65,6 @@ public final class TopicSource {
   private long heardMs;
   private long refusedMs;
   private SecondReading second;
-  private BacklogScan scan;
 
   /** Every message that is known to be lost was written before this time. */
   private long lastLossMs;
@@ -87,15 +86,9 @@ public final class TopicSource {
     this.frontiers = live.frontiers();
     this.journal = journal;
     second = new SecondReading(context, frontiers, context.firstEpoch());
-    scan = newScan();
     heardMs = nowMs;
     lastLossMs = nowMs;
-    outages =
-        new BrokerOutages(
-            context.source().timing().retryMs(), offsets.watchedUntilMs().orElse(nowMs));
-    if (offsets.watchedUntilMs().isEmpty()) {
-      outages.noteUnwatchedSince(live.sealedUntilMs());
-    }
+    watch = new TopicWatch(live, record -> forThisNode(record).matters(), nowMs);
   }
 
   /** For a topic that is read again, because its offsets were lost with the journal. */
@@ -107,7 +100,9 @@ public final class TopicSource {
   public void take(TopicPost post, List<TopicRecords> parts, long nowMs) {
     heardMs = nowMs;
     problem = post.problem();
-    noteTrouble(post.brokers().trouble(), nowMs);
+    if (watch.noteTrouble(post.brokers().trouble(), nowMs)) {
+      journal.accept(live.noteOffsets(List.of(), nowMs));
+    }
     if (post.topic().partitions() == 0 || !post.knownId().equals(offsets.id())) {
       return;
     }
@@ -115,56 +110,25 @@ public final class TopicSource {
     describe(post.topic(), nowMs);
     boolean hasAnswers = isReadable && post.answeredAfterMs() > 0;
     if (hasAnswers) {
-      noteAnswer(post, nowMs);
+      watch.noteAnswer(post, nowMs);
     }
     if (context.source().times().epochAt(post.keptFromMs()) == context.firstEpoch()) {
       live.firstWatch().beginsBy(post.keptFromMs());
     }
     List<TopicRecords> readable = isReadable ? parts : List.of();
-    boolean scans = scan.isUnderWay();
+    boolean scans = watch.scan().isUnderWay();
     if (scans) {
-      readable.forEach(scan::take);
+      readable.forEach(watch.scan()::take);
     }
     boolean hasRoom = !scans && takeInStep(readable, post.ends(), nowMs);
     if (hasAnswers) {
       noteEnds(post, nowMs);
-      scan.noteProgress(post.ends());
-      if (!scans) {
-        endOutages(post.ends(), hasRoom);
+      if (scans) {
+        watch.noteScanning(post.ends());
+      } else {
+        noteReading(post.ends(), hasRoom);
       }
-      noteWatch();
     }
-  }
-
-  private void noteTrouble(TopicPost.Trouble trouble, long nowMs) {
-    if (trouble != TopicPost.Trouble.NONE
-        && offsets
-            .trouble()
-            .note(
-                trouble,
-                offsets.rhythms().allMatch(Rhythm::isSteady),
-                context.source(),
-                outages.lastSeenMs(),
-                nowMs)) {
-      journal.accept(live.noteOffsets(List.of(), nowMs));
-    }
-  }
-
-  /** Producers may be stuck at a deposed leader, so that is an outage until it has become a gap. */
-  private void noteAnswer(TopicPost post, long nowMs) {
-    BrokerTrouble trouble = offsets.trouble();
-    long byMs = nowMs - post.watchedForMs();
-    Optional<LostTimes.Span> gap = trouble.noteAnswer(post.brokers(), context.source(), byMs);
-    gap.ifPresent(this::addGap);
-    if (!trouble.lasts() || gap.isPresent()) {
-      outages.noteAnswers(
-          trouble.lasts() ? trouble.sinceMs() : byMs, Math.min(post.answeredAfterMs(), nowMs));
-    }
-    noteWatch();
-  }
-
-  private void addGap(LostTimes.Span span) {
-    live.doubts().addGap(span.fromMs(), span.untilMs());
   }
 
   private void noteEnds(TopicPost post, long nowMs) {
@@ -173,26 +137,14 @@ public final class TopicSource {
     lastEnds = lastEnds.isEmpty() && post.answeredAfterMs() >= closingMs ? post.ends() : lastEnds;
   }
 
-  private void endOutages(List<Long> ends, boolean hasRoom) {
+  private void noteReading(List<Long> ends, boolean hasRoom) {
     // Records with ids do not pass a partition that has halted.
     long horizonMs =
         flaws.keySet().stream().mapToLong(this::greatestMs).reduce(horizonMs(), Math::min);
-    outages
-        .noteReading(
-            ends,
-            (number, end) ->
-                !hasRoom || offsets.of(number).offset() >= end || isHeldUp(number, horizonMs))
-        .ifPresent(scan::begin);
-  }
-
-  private void noteWatch() {
-    long watchedMs = outages.watchedUntilMs();
-    offsets.setWatchedUntil(
-        Math.min(watchedMs, scan.unsavedFromMs()), Math.min(watchedMs, scan.reachMs()));
-  }
-
-  private BacklogScan newScan() {
-    return new BacklogScan(live, record -> forThisNode(record).matters());
+    watch.noteReading(
+        ends,
+        (number, end) ->
+            !hasRoom || offsets.of(number).offset() >= end || isHeldUp(number, horizonMs));
   }
 
   /** Returns false if only a seal can make room for more. */
@@ -210,7 +162,7 @@ public final class TopicSource {
       // The source has noted why, for its status. The rest waits in Kafka.
       refusedMs = nowMs;
       if (refusal.kind() == NoRoomForRecords.Kind.OPEN_EPOCHS) {
-        scan.noteLackOfRoom();
+        watch.scan().noteLackOfRoom();
       }
       return false;
     }
@@ -252,7 +204,7 @@ public final class TopicSource {
   private void describe(TopicPost.Description topic, long nowMs) {
     boolean isReplaced = offsets.isReplacedBy(topic);
     if (isReplaced) {
-      scan = newScan();
+      watch.dropTheScan();
       lastLossMs = nowMs;
       // The slowest of the old partitions may be gone, and no longer hold the seals back.
       IntStream.range(0, offsets.partitions()).forEach(it -> live.noteLoss(greatestMs(it) + 1));
@@ -279,7 +231,7 @@ public final class TopicSource {
     }
     heardMs = nowMs;
     refusedMs = nowMs;
-    scan.noteLackOfRoom();
+    watch.scan().noteLackOfRoom();
     live.refused(LiveSource.NO_WRITER, why, nowMs);
   }
 
@@ -289,9 +241,9 @@ public final class TopicSource {
     long horizonMs = horizonMs();
     List<TopicPosition.Partition> partitions = new ArrayList<>();
     for (int number = 0; number < offsets.partitions(); number++) {
-      Mark mark = scan.markOf(number);
+      Mark mark = watch.scan().markOf(number);
       boolean waits =
-          scan.isUnderWay() ? !scan.wants(number) : sealsLag || isHeldUp(number, horizonMs);
+          watch.scan().isUnderWay() ? !watch.scan().wants(number) : sealsLag || isHeldUp(number, horizonMs);
       partitions.add(
           new TopicPosition.Partition(
               mark.offset(),
@@ -349,9 +301,7 @@ public final class TopicSource {
   private void giveUp(IntPredicate isIdle, long nowMs) {
     live.noteLoss(nowMs);
     live.writersClock().startAgain();
-    outages.giveUpUntil(nowMs);
-    scan = newScan();
-    noteWatch();
+    watch.giveUpUntil(nowMs);
     for (int partition = 0; partition < offsets.partitions(); partition++) {
       if (isIdle.test(partition) && !second.needsItReadOn(Integer.toString(partition))) {
         frontiers.isAlive(Integer.toString(partition), nowMs);
@@ -367,8 +317,7 @@ public final class TopicSource {
             .filter(it -> !withMore.contains(Integer.valueOf(it)))
             .toList();
     Optional<String> why = aboutFlaws().or(() -> whyNotSealed).or(() -> whyBehind(idle, nowMs));
-    boolean isLosing = offsets.trouble().lasts() && offsets.trouble().isAGap(context.source());
-    return live.status(why, nowMs).withSilent(idle.size(), !flaws.isEmpty() || isLosing);
+    return live.status(why, nowMs).withSilent(idle.size(), !flaws.isEmpty() || watch.isLosingTime());
   }
 
   private Optional<String> aboutFlaws() {
@@ -394,12 +343,8 @@ public final class TopicSource {
       return Optional.of(
           "its topic cannot be read: %s is compacted, so events could vanish from it unnoticed. Use a topic that is not"
               .formatted(offsets.name()));
-    } else if (outages.isAnyAwaited() && offsets.watchedUntilMs().isPresent()) {
-      return Optional.of(
-          "it has not seen the brokers for a while, and gives their producers up to a minute to connect again");
-    } else if (scan.isUnderWay()) {
-      return Optional.of(
-          "it looks through its backlog for records that producers kept during an outage");
+    } else if (watch.whyBehind().isPresent()) {
+      return watch.whyBehind();
     } else if (live.aboutLag().isPresent()) {
       return live.aboutLag();
     } else if (!idle.isEmpty()) {
@@ -423,7 +368,7 @@ public final class TopicSource {
   }
 
   private boolean sealsLag() {
-    long sealableMs = Math.min(slowestMs(), scan.stragglersReachMs()) - live.latenessMs();
+    long sealableMs = Math.min(slowestMs(), watch.scan().stragglersReachMs()) - live.latenessMs();
     return live.unsealedEvents() > MANY_UNSEALED_EVENTS
         && sealableMs - live.sealedUntilMs() > MOST_LEAD_MS;
   }
@@ -512,7 +457,7 @@ public final class TopicSource {
       boolean isLossNew = part.followsLoss() && !hasBegun;
       if (isLossNew) {
         lastLossMs = nowMs;
-        scan.noteLoss(part.partition());
+        watch.scan().noteLoss(part.partition());
       }
       boolean hasLoss = isLossNew || offsets.of(part.partition()).hasLoss();
       OptionalLong lostUntilMs = hasLoss ? endOfLossMs(idleAtMs > 0, nowMs) : OptionalLong.empty();
@@ -536,7 +481,7 @@ public final class TopicSource {
               nowMs,
               () -> {
                 offsets.set(part.partition(), mark);
-                holes.found().forEach(TopicSource.this::addGap);
+                holes.found().forEach(it -> live.doubts().addGap(it.fromMs(), it.untilMs()));
                 frontiers.wrote(writer, credible.greatest(taken, end + 1));
                 frontiers.isAlive(writer, idleAtMs);
               }));
