@@ -243,7 +243,9 @@ public final class TopicSource {
     for (int number = 0; number < offsets.partitions(); number++) {
       Mark mark = watch.scan().markOf(number);
       boolean waits =
-          watch.scan().isUnderWay() ? !watch.scan().wants(number) : sealsLag || isHeldUp(number, horizonMs);
+          watch.scan().isUnderWay()
+              ? !watch.scan().wants(number)
+              : sealsLag || isHeldUp(number, horizonMs);
       partitions.add(
           new TopicPosition.Partition(
               mark.offset(),
@@ -317,7 +319,8 @@ public final class TopicSource {
             .filter(it -> !withMore.contains(Integer.valueOf(it)))
             .toList();
     Optional<String> why = aboutFlaws().or(() -> whyNotSealed).or(() -> whyBehind(idle, nowMs));
-    return live.status(why, nowMs).withSilent(idle.size(), !flaws.isEmpty() || watch.isLosingTime());
+    return live.status(why, nowMs)
+        .withSilent(idle.size(), !flaws.isEmpty() || watch.isLosingTime());
   }
 
   private Optional<String> aboutFlaws() {

@@ -98,7 +98,8 @@ final class TopicWatch {
       return Optional.of(
           "it has not seen the brokers for a while, and gives their producers up to a minute to connect again");
     }
-    return Optional.of("it looks through its backlog for records that producers kept during an outage")
+    return Optional.of(
+            "it looks through its backlog for records that producers kept during an outage")
         .filter(_ -> scan.isUnderWay());
   }
 }
