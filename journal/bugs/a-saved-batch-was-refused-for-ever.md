@@ -8,4 +8,4 @@ Found by a model that tested the core at 32e096cd.
 
 **Fix.** It does now.
 
-**Tests.** `FullKeysTest` fails without the fix.
+**Tests.** `IngestGateTest` fails without the fix.

@@ -1,5 +1,5 @@
-# A full room slows no ledger
+# A full room slowed no ledger
 
-**Still open.** [The room for open instances](../room-for-open-instances.md) records it. On the new core, instances that have no room wait in the journal, and hold back all journals until a disk reaches its reserve. Only then are events refused. `status` names the node whose instances do this.
+**Fixed.** Instances that had no room waited in the journal, and held back all journals until a disk reached its reserve. Only then were events refused. [The gate](../a-gate-for-ledgers.md) now refuses their ledger first.
 
-To refuse its ledger earlier would bring back H65 there. `BackpressureTest.aLedgerThatNobodyWaitsForStaysRefused` shows the bug, and is expected to fail on the new core. A fix must tell instances that wait for their node's time from those that wait for their deadlines. None was built.
+**Tests.** `BackpressureTest.aLedgerThatNobodyWaitsForStaysRefused` and `aLedgerThatIsAwaitedIsNotLetFarAheadOfItsInstances` fail without it, and so do three cases of `SmallHeapTest`, on real processes.

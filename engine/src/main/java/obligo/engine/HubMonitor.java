@@ -42,8 +42,11 @@ public final class HubMonitor implements Monitor {
   /** How long an acknowledgement of a record may wait for a packet to ride on. */
   private static final int ACKNOWLEDGE_MS = 300;
 
-  /** While so much waits for a slow log, further records are dropped, and sent again later. */
-  private static final long PROPOSAL_BYTES = 32L << 20;
+  /**
+   * Records that wait for a slow log may take this part of the room for instances, which is a
+   * hundredth of the heap. They are copied about three times. Others are sent again later.
+   */
+  private static final int PROPOSALS_PART = 27;
 
   /** A node that is further behind than the promised delay is shown as holding instances up. */
   private static final int LATE_EPOCHS = 5;
@@ -77,7 +80,7 @@ public final class HubMonitor implements Monitor {
             layout,
             layout.partitionOf(self),
             Tuning.epochMsUnder(context.rulebook().newest(), context.epochMs()),
-            PROPOSAL_BYTES,
+            context.limits().instanceBytes().getAsLong() / PROPOSALS_PART,
             partition,
             control,
             host);

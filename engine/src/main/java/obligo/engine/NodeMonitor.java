@@ -9,6 +9,8 @@ import obligo.engine.durable.Durability;
 import obligo.engine.durable.DurableContext;
 import obligo.engine.durable.DurablePath;
 import obligo.engine.explain.Recollection;
+import obligo.engine.gate.Overflow;
+import obligo.engine.gate.Pressure;
 import obligo.engine.heap.KeyRoom;
 import obligo.engine.heap.ProcessHeap;
 import obligo.engine.late.LateMatches;
@@ -321,15 +323,18 @@ public final class NodeMonitor implements Monitor {
     watcher = newWatcher;
   }
 
-  /** Whether its states may have more keys, in a process with this heap. */
-  public KeyRoom keyRoomIn(ProcessHeap heap) {
+  /** What it has no room for, in a process with this heap. */
+  public Pressure pressureIn(ProcessHeap heap) {
     long most = KeyRoom.mostKeysIn(heap);
-    return new KeyRoom(most, settler.typesBeyond(most));
+    return new Pressure(
+        new KeyRoom(most, settler.typesBeyond(most)),
+        owner == null ? Overflow.NONE : owner.overflow(),
+        settler.isAwaited());
   }
 
   /** The same, told at each step, with or without a lease. */
-  public void reportKeyRoom(ProcessHeap heap, Consumer<KeyRoom> listener) {
-    afterAStep = () -> listener.accept(keyRoomIn(heap));
+  public void reportPressure(ProcessHeap heap, Consumer<Pressure> listener) {
+    afterAStep = () -> listener.accept(pressureIn(heap));
   }
 
   /** For a stand-in: see {@link LoggedGap#extendTo}. */

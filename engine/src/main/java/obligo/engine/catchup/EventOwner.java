@@ -9,6 +9,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import obligo.engine.gate.Overflow;
 import obligo.engine.late.LateTriggers;
 import obligo.engine.live.Chosen;
 import obligo.engine.owner.Handover;
@@ -45,9 +46,6 @@ import org.jspecify.annotations.Nullable;
  * few.
  */
 public final class EventOwner {
-  /** A node counts as behind once an answer is overdue by so many epochs. */
-  private static final int OVERDUE_EPOCHS = 5;
-
   /** No epoch is declared while instances that wait take this much of the heap, beside the room. */
   private static final double MOST_HELD = 0.5;
 
@@ -209,6 +207,11 @@ public final class EventOwner {
     return paths.held.partOfTheRoom() > MOST_HELD;
   }
 
+  /** As of the last review, which is under a second old. */
+  public Overflow overflow() {
+    return paths.overflow();
+  }
+
   /** Whether instances wait for a node whose answers are long overdue. */
   public boolean awaitsAnAbsentNode() {
     return paths.awaitsAnAbsentNode();
@@ -250,7 +253,7 @@ public final class EventOwner {
 
   public Waits waits() {
     var waits = new Waits();
-    long overdue = journal.closed() ? Epochs.FOREVER : journal.next() - 1 - OVERDUE_EPOCHS;
+    long overdue = journal.closed() ? Epochs.FOREVER : journal.next() - 1 - Waits.OVERDUE_EPOCHS;
     paths.countWaits(overdue, waits);
     return waits;
   }

@@ -4,7 +4,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.ObjLongConsumer;
@@ -188,6 +190,18 @@ final class HeldRules {
         .mapToLong(run -> run.epoch)
         .min()
         .orElse(Epochs.FOREVER);
+  }
+
+  /** The rules that wait for room, and not for time, each with the first epoch that waits. */
+  Map<Rule, Long> withoutRoom() {
+    Map<Rule, Long> firstEpochs = new HashMap<>();
+    queues.forEach(
+        (rule, queue) -> {
+          if (!queue.runs.isEmpty() && !lanes.isWaiting(rule) && !room.hasPlentyFor(rule)) {
+            firstEpochs.put(rule, queue.runs.getFirst().epoch);
+          }
+        });
+    return firstEpochs;
   }
 
   void visit(InstanceVisitor visitor) {

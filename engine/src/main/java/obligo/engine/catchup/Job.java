@@ -182,6 +182,15 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
   }
 
   @Override
+  public List<Awaited> awaitedByOne() {
+    return IntStream.range(0, rows.size())
+        .filter(rows::isOpen)
+        .mapToObj(lookups::awaited)
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  @Override
   public void visit(InstanceVisitor visitor) {
     IntStream.range(0, rows.size())
         .filter(rows::isOpen)

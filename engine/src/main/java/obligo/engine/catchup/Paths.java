@@ -5,9 +5,11 @@ import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import obligo.engine.gate.Overflow;
 import obligo.engine.live.CatchUp;
 import obligo.engine.live.Chosen;
 import obligo.engine.live.LiveContext;
@@ -47,6 +49,7 @@ final class Paths {
   final HeldRules held;
   final SlowLanes lanes;
   private final LivePath live;
+  private final Overflows overflows;
   private final List<Chosen> chosen = new ArrayList<>();
   private final Peers peers;
   private final InstanceRoom room;
@@ -66,6 +69,7 @@ final class Paths {
   private boolean isUnhurried;
   private boolean isShort;
   private boolean keepsParked;
+  private Overflow overflow = Overflow.NONE;
   private long endlessCountedMs = Long.MIN_VALUE;
   private long endless;
 
@@ -96,6 +100,7 @@ final class Paths {
             owner.facts(),
             owner.evaluator());
     live = new LivePath(shared, new FromLive(), limits.foldEvery());
+    overflows = new Overflows(owner, this::holders);
     versionSeen = plans.rulebook().version();
   }
 
@@ -128,6 +133,7 @@ final class Paths {
       keepsParked = shouldKeepParked(nextEpoch);
       durable.noteParked(parked.firstEpoch(), keepsParked);
       endTurns();
+      overflow = overflows.review(awaitsAnAbsentNode() ? Map.of() : held.withoutRoom(), nextEpoch);
     }
     if (versionSeen < plans.rulebook().version()) {
       versionSeen = plans.rulebook().version();
@@ -181,6 +187,10 @@ final class Paths {
         .filter(rule -> rules.test(planOf(rule)))
         .mapToLong(counts::getLong)
         .sum();
+  }
+
+  Overflow overflow() {
+    return overflow;
   }
 
   /** See {@link Handover#noteShortage}. */
@@ -372,7 +382,13 @@ final class Paths {
     parked.countWaits(plans, waits);
     lanes.forEachOverdue((rule, count) -> waits.addCostly(nameOf(rule), count));
     jobs.lateAtSettlers(epoch).forEach((rule, count) -> waits.addCostly(nameOf(rule), count));
-    held.forEach((rule, count) -> waits.addCostly(nameOf(rule), count));
+    held.forEach(
+        (rule, count) -> {
+          // A rule whose room is taken by what waits for a late node is not to blame.
+          if (lanes.isWaiting(rule) || !overflow.types().isEmpty() || !waits.has(nameOf(rule))) {
+            waits.addCostly(nameOf(rule), count);
+          }
+        });
   }
 
   private String nameOf(SlowLanes.Rule rule) {

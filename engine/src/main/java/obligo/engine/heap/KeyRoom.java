@@ -4,8 +4,8 @@ import java.util.Set;
 import obligo.model.Batch;
 
 /**
- * Whether a node's states may have more keys. Keys cannot wait in the journal, so this is the one
- * want of heap for which a ledger is refused.
+ * Whether a node's states may have more keys. Keys cannot wait in the journal, so a ledger is
+ * refused for them however long it insists.
  *
  * @param refusedTypes the event types that would set more, while over {@code mostKeys} are set
  */

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import obligo.engine.owner.Awaited;
 import obligo.engine.owner.InstanceHolder;
 import obligo.engine.owner.InstanceRoom;
@@ -188,6 +189,15 @@ final class Slab implements InstanceHolder {
         }
       }
     }
+  }
+
+  @Override
+  public List<Awaited> awaitedByOne() {
+    return IntStream.range(0, size)
+        .filter(this::isOpen)
+        .mapToObj(this::awaited)
+        .findFirst()
+        .orElse(List.of());
   }
 
   @Override

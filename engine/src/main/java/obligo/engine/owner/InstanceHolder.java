@@ -1,5 +1,6 @@
 package obligo.engine.owner;
 
+import java.util.List;
 import java.util.function.Consumer;
 
 /** A slab or a job, as the {@link InstanceRoom} sees it. It frees its heap only as a whole. */
@@ -19,6 +20,9 @@ public interface InstanceHolder {
   long bytes();
 
   void forEachOpen(Visitor visitor);
+
+  /** What one of its open instances awaits, as a sample of them all. */
+  List<Awaited> awaitedByOne();
 
   /** For an audit. */
   void visit(InstanceVisitor visitor);

@@ -12,6 +12,9 @@ import java.util.TreeMap;
  * rule's turn.
  */
 public final class Waits {
+  /** A node counts as behind once an answer is overdue by so many epochs. */
+  public static final int OVERDUE_EPOCHS = 5;
+
   /** A node, how far it has answered, and the instances that wait for it by their rules' names. */
   public record Wait(int node, long through, Map<String, Long> instances) {}
 
@@ -59,6 +62,11 @@ public final class Waits {
         add(node, through, currentRule, currentInstances);
       }
     }
+  }
+
+  /** Whether instances of this rule wait for some node. */
+  public boolean has(String rule) {
+    return byNode.values().stream().anyMatch(tally -> tally.instances.containsKey(rule));
   }
 
   /** Adds instances that are late because of what their rule costs. */

@@ -264,6 +264,11 @@ public final class Settler implements Answerer {
     return !behind.isEmpty() || journal.has(live.through() + 1);
   }
 
+  /** Whether some batch waits for an epoch that the journal lacks. */
+  public boolean isAwaited() {
+    return !live.isEmpty();
+  }
+
   /** A step for when nobody can ask yet, which is taken only if there are states to keep up. */
   public boolean followStates(int budget) {
     return hasStates && knowsItsStates() && step(budget);

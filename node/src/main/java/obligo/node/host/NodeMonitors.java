@@ -3,29 +3,41 @@ package obligo.node.host;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import obligo.engine.Monitor;
 import obligo.engine.NodeMonitor;
 import obligo.engine.Standing;
 import obligo.engine.durable.Durability;
 import obligo.engine.explain.Recollection;
-import obligo.engine.heap.KeyRoom;
+import obligo.engine.gate.IngestGate;
+import obligo.engine.gate.Pressure;
+import obligo.engine.heap.HeapShare;
 import obligo.engine.store.StateStore;
 import obligo.model.Batch;
 import obligo.model.Position;
 import obligo.model.SavedEpochs;
 import obligo.transport.Wire;
 import obligo.verdicts.pending.PendingInstances;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes a journal replica's monitors, and tells it what {@link Monitor} does not about the one that
  * runs. Any thread may ask, unless a method says otherwise.
  */
 final class NodeMonitors {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeMonitors.class);
+
+  private static final String HOW_TO_ABANDON =
+      "give up the instances of the rule that keeps them open, which become undecided: shorten it or"
+          + " take it out, and run './obligo rules apply FOLDER --abandon RULE'";
+
   private final Replica replica;
   private final Function<Executor, StateStore> stores;
   private final Wire wire;
-  private volatile KeyRoom keyRoom = KeyRoom.PLENTY;
+  private final IngestGate gate = new IngestGate(this::warnOfOverflow);
+  private volatile Pressure pressure = Pressure.NONE;
   private volatile Optional<Standing> standing = Optional.empty();
   private volatile Optional<StateStore> store = Optional.empty();
 
@@ -50,8 +62,8 @@ final class NodeMonitors {
             replica.context(term, replica.cluster.rulebook()), journal, durability, wire);
     standing = Optional.empty();
     store = Optional.of(durability.store());
-    keyRoom = made.keyRoomIn(replica.heap);
-    made.reportKeyRoom(replica.heap, room -> keyRoom = room);
+    pressure = made.pressureIn(replica.heap);
+    made.reportPressure(replica.heap, now -> pressure = now);
     made.reportTo(now -> standing = Optional.of(now));
     return made;
   }
@@ -68,16 +80,31 @@ final class NodeMonitors {
 
   /** Why the monitor has no room for these batches after that position, if that is so. */
   Optional<String> whyNoRoom(List<Batch> more, Position saved) {
-    return whyNoRoomIn(keyRoom, more, saved);
+    Pressure now = pressure;
+    return gate.refusal(now, more, saved, TimeUnit.NANOSECONDS.toMillis(System.nanoTime()))
+        .map(shortage -> explain(shortage, now));
   }
 
-  static Optional<String> whyNoRoomIn(KeyRoom room, List<Batch> more, Position saved) {
-    return more.stream().filter(it -> it.next().isAfter(saved)).allMatch(room::admits)
-        ? Optional.empty()
-        : Optional.of(
-            ("it has no room for more keys of its states: over %d are set. Turn keys off; send an empty"
-                    + " epoch with \"restate\"; or restart its processes with a larger -Xmx")
-                .formatted(room.mostKeys()));
+  private String explain(IngestGate.Shortage shortage, Pressure now) {
+    return switch (shortage) {
+      case INSTANCES ->
+          ("it has no room for open instances: the limit is %d MiB, a quarter of the heap for all"
+                  + " the nodes that its process leads. Seal empty epochs so that deadlines pass;"
+                  + " restart its processes with a larger -Xmx; or %s")
+              .formatted(HeapShare.INSTANCES.of(replica.heap.bytes()) >> 20, HOW_TO_ABANDON);
+      case STATE_KEYS ->
+          ("it has no room for more keys of its states: over %d are set. Turn keys off; send an empty"
+                  + " epoch with \"restate\"; or restart its processes with a larger -Xmx")
+              .formatted(now.keys().mostKeys());
+    };
+  }
+
+  private void warnOfOverflow() {
+    LOG.warn(
+        "{} has no room to start more instances, but open ones wait for its epochs. It saves them, and its"
+            + " verdicts will be late. Give the processes a larger -Xmx, or {}",
+        replica.name(),
+        HOW_TO_ABANDON);
   }
 
   /** What is open, once it has recovered. For the monitor's own thread. */

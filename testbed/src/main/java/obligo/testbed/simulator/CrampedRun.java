@@ -43,7 +43,8 @@ final class CrampedRun {
   private final CrampedCase workload;
   private final VirtualTime time = new VirtualTime();
   private final VirtualCluster cluster;
-
+  private final Budget budget;
+  private final Gates gates = new Gates(time);
   private final long[] pausedUntilMs;
   private final List<Function<Instance, Optional<Oracle.Ruling>>> judges;
   private final Set<Instance> decided = new HashSet<>();
@@ -61,7 +62,7 @@ final class CrampedRun {
             IntStream.range(0, nodes).mapToObj(node -> node % partitions).toList(), partitions);
     var sites =
         new Sites(Stream.generate(() -> dice.below(3)).limit(layout.participants()).toList());
-    Budget budget = Budget.forHeap(dice.oneOf(100_000, 1_000_000, 4_000_000));
+    budget = Budget.forHeap(dice.oneOf(100_000, 1_000_000, 4_000_000));
     cluster =
         new VirtualCluster(
             new VirtualCluster.Plan(
@@ -125,8 +126,10 @@ final class CrampedRun {
     Position saved = cluster.journal(node).position();
     if (time.nowMs() >= Math.max(pausedUntilMs[node], Ledger.endMs(saved.epoch()))) {
       Batch batch = workload.batches().get(node).get((int) saved.epoch());
-      cluster.save(node, batch);
-      progressedAtMs = time.nowMs();
+      if (gates.admit(cluster, node, budget, batch)) {
+        cluster.save(node, batch);
+        progressedAtMs = time.nowMs();
+      }
     }
   }
 

@@ -91,6 +91,7 @@ final class HostileRun {
 
   private final Attack attack;
   private final VirtualTime time = new VirtualTime();
+  private final Gates gates = new Gates(time);
   private final VirtualCluster cluster;
   private final RuleSet rules;
   private final List<Quota> quotas = new ArrayList<>();
@@ -248,10 +249,13 @@ final class HostileRun {
 
   /** Does what a process's ingest does with a batch. Returns whether it was saved. */
   private boolean offer(int node, Batch batch) {
-    boolean isSaved = cluster.offer(node, batch, quotas.get(node)).isEmpty();
+    boolean hasRoom = gates.admit(cluster, node, BUDGET, batch);
+    boolean isSaved = hasRoom && cluster.offer(node, batch, quotas.get(node)).isEmpty();
     refused |= !isSaved;
     require(
-        isSaved || (attack.harm == Harm.EXCESS && (node == asker || node == answerer)),
+        isSaved
+            || (attack.harm == Harm.FULLNESS && node == asker && !hasRoom)
+            || (attack.harm == Harm.EXCESS && (node == asker || node == answerer)),
         Invariant.REFUSALS_ARE_NEEDED,
         NODES.get(node) + " was refused");
     return isSaved;

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import obligo.backtest.Budget;
-import obligo.golden.KnownBug;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.testbed.load.Scales;
@@ -53,9 +52,6 @@ class BackpressureTest {
   }
 
   @Test
-  @KnownBug(
-      value = "no backpressure",
-      fails = "aLedgerThatNobodyWaitsForStaysRefused: .* to be less than")
   void aLedgerThatNobodyWaitsForStaysRefused() {
     SmallCluster cluster = start("at a expect always[0,600] not ack(k == r.k) at b");
 
@@ -72,6 +68,58 @@ class BackpressureTest {
     insist(cluster, 200, A, B);
 
     assertThat(cluster.nextEpoch(A)).isEqualTo(200);
+  }
+
+  @Test
+  void aFullNodeTakesTheEventsThatEndItsInstancesAtOnce() {
+    SmallCluster cluster = start("at a expect eventually[0,500] ack(k == r.k) at here");
+    while (cluster.offer(A, requests(cluster, A))) {
+      assertThat(cluster.nextEpoch(A)).isLessThan(200);
+      cluster.tick();
+    }
+
+    assertThat(cluster.offer(A, events(ACK, RATE * (int) cluster.nextEpoch(A), i -> 2 * i)))
+        .isTrue();
+    cluster.idle(5, A);
+    assertThat(cluster.hasRoom(A, requests(cluster, A))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 500})
+  void instancesThatWaitForASilentLedgerGetNoOtherRefused(int window) {
+    SmallCluster cluster =
+        start("at a expect eventually[0,%d] ack(k == r.k) at b".formatted(window));
+
+    insist(cluster, 1_500, A);
+
+    assertThat(cluster.nextEpoch(A)).isEqualTo(1_500);
+  }
+
+  @Test
+  void aRefusedLedgerIsLetInOnceTheNodeThatItsInstancesAwaitFallsSilent() {
+    SmallCluster cluster = start("at a expect always[0,500] not ack(k == r.k) at b");
+    insist(cluster, 200, A, B);
+    assertThat(cluster.nextEpoch(A)).isLessThan(100);
+    cluster.idle(400);
+
+    assertThat(cluster.hasRoom(A, requests(cluster, A))).isTrue();
+  }
+
+  /** Its room holds a twentieth of what it would need to keep up over so slow a link. */
+  @Test
+  void aLedgerThatIsAwaitedIsNotLetFarAheadOfItsInstances() {
+    var cluster =
+        new SmallCluster(
+            List.of("a", "b"),
+            "rule long on r: req at a expect always[0,20] not ack(k == r.k) at all",
+            Budget.forHeap(HEAP_BYTES / 8),
+            150);
+
+    insist(cluster, 4_000, A, B);
+
+    long judgedEpochs = cluster.verdictsOf("long").size() / RATE;
+    assertThat(judgedEpochs).isGreaterThan(300);
+    assertThat(cluster.nextEpoch(A)).isLessThan(judgedEpochs + 1_300);
   }
 
   @Test

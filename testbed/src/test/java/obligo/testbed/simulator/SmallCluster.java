@@ -64,6 +64,7 @@ final class SmallCluster {
   private final Budget usualBudget;
   private final List<Logged> logged = new ArrayList<>();
   private final VirtualTime time = new VirtualTime();
+  private final Gates gates = new Gates(time);
   private final Map<Integer, Budget> budgets = new HashMap<>();
   private final Map<Integer, Capacity> capacities = new HashMap<>();
   private final HubListener hubListener = new HubListener();
@@ -148,14 +149,15 @@ final class SmallCluster {
   }
 
   boolean hasRoom(int node, List<Event> events) {
-    return hasRoomForKeys(node, Batch.sealed(nextEpoch(node), events));
+    return gates.admit(virtual, node, budgetOf(node), Batch.sealed(nextEpoch(node), events));
   }
 
   boolean hasRoomForKeys(int node, Batch batch) {
+    return ((NodeMonitor) monitor(node)).pressureIn(budgetOf(node).heap()).keys().admits(batch);
+  }
 
-    return ((NodeMonitor) monitor(node))
-        .keyRoomIn(budgets.getOrDefault(node, usualBudget).heap())
-        .admits(batch);
+  private Budget budgetOf(int node) {
+    return budgets.getOrDefault(node, usualBudget);
   }
 
   void tick() {

@@ -1,0 +1,77 @@
+package obligo.engine.gate;
+
+import java.util.List;
+import java.util.Optional;
+import obligo.model.Batch;
+import obligo.model.Position;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says whether a node must refuse batches for want of heap. Threads may share it.
+ *
+ * <p>The room for instances is freed by later epochs, perhaps this ledger's own. So while somebody
+ * waits for this node, a ledger that insists is let in, and its instances wait in the journal. That
+ * ends once the overflow {@linkplain Overflow#isLong is long}, which bounds what the journal holds.
+ */
+public final class IngestGate {
+  /** What a node has no room for. */
+  public enum Shortage {
+    INSTANCES,
+    /** The settler must take every saved epoch, so these cannot wait in the journal. */
+    STATE_KEYS
+  }
+
+  /** A ledger that would rather drop events than have late verdicts has so long to do that. */
+  private static final int INSIST_MS = 2_000;
+
+  /**
+   * By then every window that a refusal waits for would have ended. So the instances wait for a
+   * node that is away, which must not stop this one.
+   */
+  private static final int LONGEST_REFUSAL_MS = 90_000;
+
+  private final Runnable onOverflow;
+  private @Nullable Position refusedAt;
+  private long refusedSinceMs;
+
+  /** It lasts as long as the overflow, or the ledger would have to insist on every batch. */
+  private boolean hasGivenIn;
+
+  /** {@code onOverflow} is told when it begins to let batches in that there is no room for. */
+  public IngestGate(Runnable onOverflow) {
+    this.onOverflow = onOverflow;
+  }
+
+  /** Empty if the batches may be saved. {@code saved} is the journal's position. */
+  public synchronized Optional<Shortage> refusal(
+      Pressure pressure, List<Batch> batches, Position saved, long nowMs) {
+    List<Batch> fresh = batches.stream().filter(batch -> batch.next().isAfter(saved)).toList();
+    hasGivenIn &= !pressure.instances().types().isEmpty();
+    if (!fresh.stream().allMatch(pressure.keys()::admits)) {
+      return Optional.of(Shortage.STATE_KEYS);
+    } else if (fresh.stream().allMatch(pressure.instances()::admits)) {
+      return Optional.empty();
+    } else if (refusedForMs(saved, nowMs) < patienceMs(pressure)) {
+      return Optional.of(Shortage.INSTANCES);
+    } else if (!hasGivenIn) {
+      hasGivenIn = true;
+      onOverflow.run();
+    }
+    return Optional.empty();
+  }
+
+  private long patienceMs(Pressure pressure) {
+    if (pressure.instances().isLong()) {
+      return LONGEST_REFUSAL_MS;
+    }
+    return hasGivenIn ? 0 : pressure.isAwaited() ? INSIST_MS : LONGEST_REFUSAL_MS;
+  }
+
+  private long refusedForMs(Position saved, long nowMs) {
+    if (!saved.equals(refusedAt)) {
+      refusedAt = saved;
+      refusedSinceMs = nowMs;
+    }
+    return nowMs - refusedSinceMs;
+  }
+}

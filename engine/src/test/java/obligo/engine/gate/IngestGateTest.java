@@ -1,0 +1,80 @@
+package obligo.engine.gate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import obligo.engine.gate.IngestGate.Shortage;
+import obligo.engine.heap.KeyRoom;
+import obligo.model.Batch;
+import obligo.model.Event;
+import org.junit.jupiter.api.Test;
+
+class IngestGateTest {
+  private static final int TRIGGER = 0;
+  private static final int OTHER = 1;
+  private static final Pressure AWAITED = overflowing(false, true);
+
+  private int warnings;
+  private final IngestGate gate = new IngestGate(() -> warnings++);
+
+  @Test
+  void eventsThatStartNoInstanceWithoutRoomAreAlwaysTaken() {
+    assertThat(offer(overflowing(true, false), 0, OTHER, 0)).isEmpty();
+    assertThat(warnings).isZero();
+  }
+
+  @Test
+  void aLedgerThatIsAwaitedInsistsOnceForEachOverflow() {
+    assertThat(offer(AWAITED, 0, TRIGGER, 0)).contains(Shortage.INSTANCES);
+    assertThat(offer(AWAITED, 0, TRIGGER, 1_999)).contains(Shortage.INSTANCES);
+    assertThat(offer(AWAITED, 0, TRIGGER, 2_000)).isEmpty();
+    assertThat(offer(AWAITED, 1, TRIGGER, 2_000)).isEmpty();
+    assertThat(warnings).isOne();
+
+    assertThat(offer(Pressure.NONE, 2, TRIGGER, 2_100)).isEmpty();
+    assertThat(offer(AWAITED, 3, TRIGGER, 2_200)).contains(Shortage.INSTANCES);
+  }
+
+  @Test
+  void aLongOverflowShutsTheGateAgain() {
+    assertThat(offer(AWAITED, 0, TRIGGER, 0)).isPresent();
+    assertThat(offer(AWAITED, 0, TRIGGER, 2_000)).isEmpty();
+
+    assertThat(offer(overflowing(true, true), 1, TRIGGER, 2_000)).isPresent();
+    assertThat(offer(overflowing(true, true), 1, TRIGGER, 60_000)).isPresent();
+  }
+
+  @Test
+  void noLedgerIsRefusedForInstancesForGood() {
+    Pressure unawaited = overflowing(false, false);
+    assertThat(offer(unawaited, 0, TRIGGER, 0)).isPresent();
+    assertThat(offer(unawaited, 0, TRIGGER, 60_000)).isPresent();
+
+    assertThat(offer(unawaited, 0, TRIGGER, 90_000)).isEmpty();
+  }
+
+  @Test
+  void keysAreRefusedHoweverLongALedgerInsistsButASavedBatchMayBeSentAgain() {
+    var full = new Pressure(new KeyRoom(1, Set.of(TRIGGER)), Overflow.NONE, true);
+    Batch batch = batchOf(0, TRIGGER);
+
+    assertThat(offer(full, 0, TRIGGER, 0)).contains(Shortage.STATE_KEYS);
+    assertThat(offer(full, 0, TRIGGER, 1_000_000)).contains(Shortage.STATE_KEYS);
+    assertThat(gate.refusal(full, List.of(batch), batch.next(), 1_000_000)).isEmpty();
+  }
+
+  private static Pressure overflowing(boolean isLong, boolean isAwaited) {
+    return new Pressure(KeyRoom.PLENTY, new Overflow(Set.of(TRIGGER), isLong), isAwaited);
+  }
+
+  private Optional<Shortage> offer(Pressure pressure, long epoch, int type, long nowMs) {
+    Batch batch = batchOf(epoch, type);
+    return gate.refusal(pressure, List.of(batch), batch.start(), nowMs);
+  }
+
+  private static Batch batchOf(long epoch, int type) {
+    return Batch.sealed(epoch, List.of(new Event(type, new long[] {1}, Event.NO_TEXTS)));
+  }
+}

@@ -1,0 +1,36 @@
+# A gate for ledgers
+
+## The problem
+
+The engine refused a ledger for the keys of states, and for a monitor that was busy and a minute behind. A monitor that was full and idle slowed nobody, so its instances piled up in the journal until a disk was full.
+But room is freed by later epochs, perhaps the refused ledger's own. So a refusal can be a deadlock, which the old core met twice (H6 and H65).
+
+## The design
+
+`IngestGate` is the old core's, with one more stage. `Overflows` tells it which event types start instances that wait for room. Other events, and empty epochs, are always taken.
+
+| the instances that have no room | their ledger |
+| --- | --- |
+| have windows of over 600 epochs | is not refused. The store takes them |
+| wait because their rule takes too long to judge | is not refused. That rule is late alone |
+| wait behind others that await a node which does not go on | is not refused. They are parked, and then stored |
+| otherwise, while nobody awaits this node | is refused until there is room |
+| otherwise | is refused for 2 s, and is then let in for as long as the overflow lasts |
+| have waited for 1,200 epochs | is refused again, whoever awaits it |
+
+The last row is new. In a real cluster nearly every node is awaited, so the old gate cost a ledger 2 s and then bounded nothing.
+It cannot deadlock. Take the node whose first held epoch is the oldest. That epoch's instances read at most 600 epochs on, and every node that is refused in this way has saved 1,200 beyond its own first.
+In case that argument has a hole, no batch is refused for instances for over 90 s.
+
+## What failed
+
+**To call a node late once an answer is overdue,** as the old core did. A room that overflows is full before its first window ends. The ledger is then paused, so no window ever ends by its epochs, and a silent node had another refused for the whole 90 s.
+To remember a late node for 600 epochs did not help, since it had never been seen to be late.
+
+So the gate needs proof that a pause will help. Twice a second, an owner with an overflow samples one instance of each slab and job, and probes the nodes that it awaits. They must have reached the owner's epoch, and go on at nearly the usual pace. With epochs far longer than 100 ms they seldom seem to, and only the last stage holds.
+
+**`status` blamed a rule as costly** when its instances were held behind others that awaited a silent node. `SmallHeapTest` showed that. It now names only the node.
+
+## Tests that changed
+
+Two tests of the old core filled a node with deadlines of a day, for which no ledger is refused any more. `BackpressureTest.aFullNodeTakesTheEventsThatEndItsInstancesAtOnce` and `SmallHeapTest.aFullNodeSaysHowToAbandonARuleAndThatMakesRoom` now use 500 and 590 epochs, and assert the same.
