@@ -80,6 +80,16 @@ public interface Conditions {
     return Durability.USUAL_WEIGHT_OF_A_PIECE;
   }
 
+  /** Likewise. */
+  default int prefixBits() {
+    return Durability.USUAL_PREFIX_BITS;
+  }
+
+  /** Likewise. */
+  default int rowsOfAShare() {
+    return Durability.USUAL_ROWS_OF_A_SHARE;
+  }
+
   default CatchUpLimits catchUpLimits() {
     return CatchUpLimits.USUAL;
   }

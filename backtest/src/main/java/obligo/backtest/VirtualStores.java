@@ -33,7 +33,9 @@ public final class VirtualStores {
         isReplicated,
         conditions.durableAgeEpochs(),
         conditions.fewNodes(),
-        conditions.weightOfAPiece());
+        conditions.weightOfAPiece(),
+        conditions.prefixBits(),
+        conditions.rowsOfAShare());
   }
 
   private void save(VirtualMonitor replica, Runnable commit) {

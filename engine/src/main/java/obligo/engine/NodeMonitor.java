@@ -186,21 +186,16 @@ public final class NodeMonitor implements Monitor {
         new DurableContext(
             context.layout(),
             context.self().participant(),
+            context.epochMs(),
             journal,
             plans,
             new Tables(durability.store()),
             durability,
+            context.limits().instanceBytes(),
             sessions,
             (frame, node) -> sessions.send(node, frame));
     return new DurablePath(
-        shared,
-        late,
-        producer,
-        failures,
-        settler,
-        context.nonce(),
-        context.epochMs(),
-        context.limits().workAStep());
+        shared, late, producer, failures, settler, context.nonce(), context.limits().workAStep());
   }
 
   /** The settler goes first, since other nodes wait for it. Returns when work is next due. */

@@ -71,9 +71,10 @@ public enum Format {
   /**
    * The rows of a node's state store, and the commits that change them. From version 3, a row may
    * have matches that its cursor does not cover yet. Version 4 says how late a trigger came, and
-   * version 5 adds other nodes' late events.
+   * version 5 adds other nodes' late events. In version 6 an obligation may have only a prefix of
+   * its key, and a group fewer than eight shares.
    */
-  STATE_STORE(Scope.STORED, 'Q', 1, 5),
+  STATE_STORE(Scope.STORED, 'Q', 1, 6),
 
   /** The frames and datagrams of a connection between two processes. */
   LINK(Scope.BETWEEN_PROCESSES, 'L', 4),
@@ -82,7 +83,7 @@ public enum Format {
   REPLICATION(Scope.BETWEEN_PROCESSES, 'P', 6),
 
   /** What monitors say in their sessions. */
-  MONITOR_FRAMES(Scope.BETWEEN_PROCESSES, 'F', 6),
+  MONITOR_FRAMES(Scope.BETWEEN_PROCESSES, 'F', 7),
 
   /** The binary body of {@code POST /v1/batches}. */
   BATCH_REQUEST(Scope.EXTERNAL, 'B', 1),

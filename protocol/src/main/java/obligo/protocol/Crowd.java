@@ -1,6 +1,5 @@
 package obligo.protocol;
 
-import obligo.model.Epochs;
 import obligo.planner.Need;
 
 /**
@@ -16,7 +15,10 @@ public record Crowd(int events, int states) {
   /** A longer window is likely to outlast the crowd that was told, so its key goes whole. */
   static final int MOST_EPOCHS = 256;
 
-  /** A window with no end is taken to last so long. By then its instance has gone to the store. */
+  /** An instance with a window of so many epochs goes to the store. */
+  private static final int LASTING_EPOCHS = 600;
+
+  /** Such a window is taken to last so long. By then its instance has gone. */
   private static final int ENDLESS_EPOCHS = 320;
 
   /**
@@ -51,10 +53,10 @@ public record Crowd(int events, int states) {
     return bits < Long.SIZE ? bits : 0;
   }
 
-  /** A window with no end must begin in a {@code recent} epoch, since stores need whole keys. */
+  /** A lasting window must begin in a {@code recent} epoch, since stores need whole keys. */
   static boolean mayShorten(Obligations batch, int row, long recent) {
     return batch.to(row) - batch.from(row) < MOST_EPOCHS
-        || (batch.to(row) == Epochs.FOREVER
+        || (batch.to(row) - batch.from(row) >= LASTING_EPOCHS
             && batch.from(row) >= recent
             && !batch.questionOf(row).isFeed());
   }

@@ -54,13 +54,19 @@ public final class Frontier {
     if (place.length == 1) {
       return of(epochs[0]);
     }
-    long usual = Arrays.stream(epochs).sorted().toArray()[place.length / 2];
+    long usual = medianOf(epochs);
     int[] unusual = IntStream.range(0, place.length).filter(at -> epochs[at] != usual).toArray();
     return new Frontier(
         place.length,
         usual,
         Arrays.stream(unusual).map(at -> place[at]).toArray(),
         Arrays.stream(unusual).mapToLong(at -> epochs[at]).toArray());
+  }
+
+  public static long medianOf(long[] epochs) {
+    long[] sorted = epochs.clone();
+    Arrays.sort(sorted);
+    return sorted[sorted.length / 2];
   }
 
   /** How many it speaks of. */

@@ -1,5 +1,6 @@
 package obligo.protocol;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -43,17 +44,20 @@ public sealed interface Lasting extends Frame {
    * One part of the keys of a large group, as a {@link Feed} divides them. Two members are its
    * <b>keepers</b>. Each stores its obligations and answers for all, so that either may be away.
    *
+   * <p>Stores hold shares and rely on their keepers, so neither may ever change.
+   *
    * @param members in ascending order
+   * @param parts a power of two
    * @param copy which of the keepers is meant
    */
-  record Share(List<Integer> members, int part, int copy) {
+  record Share(List<Integer> members, int part, int parts, int copy) {
     public static final int COPIES = 2;
 
-    /** Stores hold the numbers of parts and rely on their keepers, so neither may ever change. */
-    public static final int PARTS = 8;
+    /** Before format level 8, every group had so many. */
+    public static final int MOST_PARTS = 8;
 
     public int keeper() {
-      long first = members.hashCode() + (long) part * members.size() / PARTS;
+      long first = members.hashCode() + (long) part * members.size() / parts;
       return members.get(
           Math.floorMod(first + (long) copy * members.size() / COPIES, members.size()));
     }
@@ -65,7 +69,7 @@ public sealed interface Lasting extends Frame {
     public void write(ByteWriter out) {
       out.writeVarint(members.size());
       members.forEach(out::writeVarint);
-      out.writeVarint(part);
+      out.writeVarint(parts == MOST_PARTS ? part : MOST_PARTS - 1 + parts + part);
       out.writeVarint(copy);
     }
 
@@ -77,7 +81,10 @@ public sealed interface Lasting extends Frame {
       if (members.size() < 2 || !members.stream().distinct().sorted().toList().equals(members)) {
         throw in.bad("a share's members are too few, or out of order");
       }
-      return new Share(List.copyOf(members), in.readBelow(PARTS), in.readBelow(COPIES));
+      int code = in.readBelow(2 * MOST_PARTS - 1);
+      int parts = code < MOST_PARTS ? MOST_PARTS : Integer.highestOneBit(code - MOST_PARTS + 1);
+      int part = code < MOST_PARTS ? code : code - MOST_PARTS + 1 - parts;
+      return new Share(List.copyOf(members), part, parts, in.readBelow(COPIES));
     }
   }
 
@@ -105,7 +112,9 @@ public sealed interface Lasting extends Frame {
   record Resumed(boolean kept, long mark) implements ToOwner {}
 
   /**
-   * The obligations of the next instances, with a tag for each row.
+   * The obligations of the next instances, with a tag for each row. Of a row that has {@linkplain
+   * Obligations#prefixBits a prefix}, the settler stores no more, and the owner verifies the
+   * matches.
    *
    * @param isRepeated whether some have had answers, from a store that has since been lost
    */
@@ -123,8 +132,35 @@ public sealed interface Lasting extends Frame {
   /** The settler has saved the oldest {@link Release} that it has not answered. */
   record Released() implements ToOwner {}
 
-  /** The owner's store has all answers this far, so no successor will need them. */
-  record Saved(InstanceId end, Frontier through) implements ToSettler {}
+  /**
+   * The owner's store has all answers this far, so no successor will need them.
+   *
+   * @param open how many of its instances the owner has stored, for all sources together
+   */
+  record Saved(InstanceId end, Frontier through, long open) implements ToSettler {}
+
+  /**
+   * The owner's next deadlines. Silence before them decides nothing, and is told only rarely. Until
+   * a session has had this frame, all silence is told.
+   *
+   * @param ofAll silence matters once all nodes have reached this epoch
+   * @param ofAny that of each single member matters from this epoch on
+   */
+  record Due(long ofAll, long ofAny) implements ToSettler {}
+
+  /** A match of a prefix may have been false, so no row may go for a match that was sent so far. */
+  record Mistaken() implements ToSettler {}
+
+  /**
+   * Rows whose windows begin in this epoch or later may come as prefixes, while they are recent.
+   */
+  record TakesPrefixes(long from) implements ToOwner {}
+
+  /** A keeper cannot search the past of a prefix. The owner must resume, and send whole keys. */
+  record NeedsWholeKeys() implements ToOwner {}
+
+  /** A keeper has too much to do, so the owner should spread new instances over so many parts. */
+  record Divide(int parts) implements ToOwner {}
 
   /** The owner has taken news of this weight out of its inbox, so as much more may be sent. */
   record Taken(int weight) implements ToSettler {}
@@ -137,7 +173,15 @@ public sealed interface Lasting extends Frame {
    * @param mark unless it is {@link Cursor#NO_MARK}, the cursor now includes more of the oldest
    *     {@link Keep} that it lacks
    * @param included how many more of its rows, whose past these answers hold
+   * @param witnesses for each tag, the {@linkplain Matches#witnessOf witness} of the key that its
+   *     matches had, or {@link Matches#NO_WITNESS} if its row has the whole key
    */
-  record News(long mark, int included, Frontier through, Answers answers, List<Tag> tags)
+  record News(
+      long mark,
+      int included,
+      Frontier through,
+      Answers answers,
+      List<Tag> tags,
+      LongList witnesses)
       implements ToOwner {}
 }

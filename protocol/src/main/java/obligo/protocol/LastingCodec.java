@@ -1,5 +1,7 @@
 package obligo.protocol;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,9 +27,19 @@ final class LastingCodec {
   private static final int LEFT_OUT = 13;
   private static final int BACK = 14;
   private static final int TAKEN = 15;
+  private static final int DUE = 16;
+  private static final int MISTAKEN = 17;
+  private static final int TAKES_PREFIXES = 18;
+  private static final int NEEDS_WHOLE_KEYS = 19;
+  private static final int DIVIDE = 20;
+
+  /** So the sum over all owners cannot overflow. */
+  private static final long MOST_OPEN = 1L << 42;
 
   private final ObligationsCodec obligations;
   private final AnswersCodec answers;
+  private final Odds haveWitnesses = new Odds();
+  private final Odds repeatWitnesses = new Odds();
 
   LastingCodec(ObligationsCodec obligations, AnswersCodec answers) {
     this.obligations = obligations;
@@ -78,16 +90,38 @@ final class LastingCodec {
           write(message, isRepeated ? KEEP_AGAIN : KEEP, batch, tags);
       case Lasting.Release(var batch, var tags) -> write(message, RELEASE, batch, tags);
       case Lasting.Released _ -> out.writeByte(RELEASED);
-      case Lasting.Saved(var end, var through) -> {
+      case Lasting.Saved(var end, var through, long open) -> {
         out.writeByte(SAVED);
         write(out, end);
         through.write(out);
+        out.writeVarint(open);
+      }
+      case Lasting.Due(long ofAll, long ofAny) -> {
+        out.writeByte(DUE);
+        EpochCoding.write(out, ofAll);
+        EpochCoding.write(out, ofAny);
+      }
+      case Lasting.Mistaken _ -> out.writeByte(MISTAKEN);
+      case Lasting.TakesPrefixes(long from) -> {
+        out.writeByte(TAKES_PREFIXES);
+        EpochCoding.write(out, from);
+      }
+      case Lasting.NeedsWholeKeys _ -> out.writeByte(NEEDS_WHOLE_KEYS);
+      case Lasting.Divide(int parts) -> {
+        out.writeByte(DIVIDE);
+        out.writeVarint(Integer.numberOfTrailingZeros(parts));
       }
       case Lasting.Taken(int weight) -> {
         out.writeByte(TAKEN);
         out.writeVarint(weight);
       }
-      case Lasting.News(long mark, int included, var through, var news, var tags) -> {
+      case Lasting.News(
+              long mark,
+              int included,
+              var through,
+              var news,
+              var tags,
+              var witnesses) -> {
         out.writeByte(through.nodes() == 1 ? NEWS : NEWS_OF_SEVERAL);
         out.writeVarint(mark);
         if (mark != Lasting.Cursor.NO_MARK) {
@@ -98,8 +132,31 @@ final class LastingCodec {
           through.write(out);
         }
         TagsCodec.write(out, tags);
+        write(message, witnesses);
       }
     }
+  }
+
+  /** Several rules often ask about one key, so neighbours share their witness. */
+  private void write(MessageWriter out, LongList witnesses) {
+    long last = Matches.NO_WITNESS;
+    for (long witness : witnesses) {
+      if (out.flag(haveWitnesses, witness != Matches.NO_WITNESS)
+          && !out.flag(repeatWitnesses, witness == last)) {
+        out.bits(witness, Long.SIZE);
+        last = witness;
+      }
+    }
+  }
+
+  private LongList readWitnesses(MessageReader in, int count) {
+    var witnesses = new LongArrayList(count);
+    for (long last = Matches.NO_WITNESS; witnesses.size() < count; ) {
+      boolean hasOne = in.flag(haveWitnesses);
+      last = hasOne && !in.flag(repeatWitnesses) ? in.bits(Long.SIZE) : last;
+      witnesses.add(hasOne ? last : Matches.NO_WITNESS);
+    }
+    return witnesses;
   }
 
   Lasting read(MessageReader message) {
@@ -131,7 +188,14 @@ final class LastingCodec {
             : new Lasting.Keep(batch, tags, kind == KEEP_AGAIN);
       }
       case RELEASED -> new Lasting.Released();
-      case SAVED -> new Lasting.Saved(readId(in), Frontier.read(in));
+      case SAVED -> new Lasting.Saved(readId(in), Frontier.read(in), in.readAtMost(MOST_OPEN));
+      case DUE -> new Lasting.Due(EpochCoding.read(in), EpochCoding.read(in));
+      case MISTAKEN -> new Lasting.Mistaken();
+      case TAKES_PREFIXES -> new Lasting.TakesPrefixes(EpochCoding.read(in));
+      case NEEDS_WHOLE_KEYS -> new Lasting.NeedsWholeKeys();
+      case DIVIDE ->
+          new Lasting.Divide(
+              1 << in.readBelow(1 + Integer.numberOfTrailingZeros(Lasting.Share.MOST_PARTS)));
       case TAKEN -> new Lasting.Taken(in.readInt());
       case NEWS, NEWS_OF_SEVERAL -> readNews(message, kind);
       default -> throw in.bad("a frame about lasting obligations is of an unknown kind");
@@ -154,7 +218,9 @@ final class LastingCodec {
     int included = mark == Lasting.Cursor.NO_MARK ? 0 : in.readInt();
     Answers found = answers.read(message);
     Frontier through = kind == NEWS ? Frontier.of(found.coverage().through()) : Frontier.read(in);
-    var news = new Lasting.News(mark, included, through, found, TagsCodec.read(in));
+    List<Tag> tags = TagsCodec.read(in);
+    var news =
+        new Lasting.News(mark, included, through, found, tags, readWitnesses(message, tags.size()));
     for (int row = 0; row < news.answers().matches().size(); row++) {
       if (news.answers().matches().obligation(row) >= news.tags().size()) {
         throw in.bad("a match has no tag");
@@ -165,7 +231,7 @@ final class LastingCodec {
 
   private void write(MessageWriter out, int kind, Obligations batch, List<Tag> tags) {
     out.bytes.writeByte(kind);
-    obligations.write(out, batch, 0, RowOrder.AS_IS);
+    obligations.writeWithOwnPrefixes(out, batch);
     TagsCodec.write(out.bytes, tags);
   }
 

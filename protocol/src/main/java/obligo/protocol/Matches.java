@@ -92,6 +92,7 @@ public final class Matches {
           others.epoch(row),
           others.value(row),
           others.report(row));
+      setWitness(size - 1, others.witness(row));
     }
   }
 

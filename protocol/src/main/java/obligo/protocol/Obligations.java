@@ -52,6 +52,7 @@ public final class Obligations {
   private boolean isUrgent;
   private boolean isOverdue;
   private boolean isPatient;
+  private boolean isSpare;
   private boolean isDeclinable;
 
   /** A mixed batch. Each of its rows must be {@linkplain #setPlace given a place}. */
@@ -258,6 +259,15 @@ public final class Obligations {
   /** 0 if that is not known. */
   int enoughBits() {
     return enoughBits;
+  }
+
+  /** Its answers matter only if another asker fails, so they may wait for several epochs. */
+  public void setSpare() {
+    isSpare = true;
+  }
+
+  public boolean isSpare() {
+    return isSpare;
   }
 
   public boolean isMixed() {

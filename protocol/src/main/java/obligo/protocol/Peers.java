@@ -45,6 +45,11 @@ public interface Peers {
     return false;
   }
 
+  /** Whether a peer has just handed back, for want of room, a batch with so many epochs to go. */
+  default boolean hasHandedBack(long epochs) {
+    return false;
+  }
+
   /** Whether messages have come that can be read only after a round trip, for their keys. */
   default boolean isMoreComing() {
     return false;

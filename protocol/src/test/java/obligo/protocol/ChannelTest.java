@@ -22,6 +22,7 @@ import obligo.planner.RulePlan;
 import obligo.planner.Values;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ChannelTest {
@@ -220,7 +221,7 @@ class ChannelTest {
     link.far.write(new Notice.LowWatermark(0));
     link.settle();
     Obligations brief = batchOf(30, LongStream.of(scattered(2)));
-    brief.add(0, brief.keyHigh(0), brief.keyLow(0), Values.NONE, 0, 1_000);
+    brief.add(0, brief.keyHigh(0), brief.keyLow(0), Values.NONE, 0, 500);
     link.ask(brief);
     link.settle();
 
@@ -232,15 +233,15 @@ class ChannelTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1_000})
-  void aWindowWithNoEndTakesAPrefixOnlyIfItBeginsInARecentEpoch(int first) {
+  @CsvSource({"0, true", "1000, true", "0, false", "1000, false"})
+  void aLastingWindowTakesAPrefixOnlyIfItBeginsInARecentEpoch(int first, boolean hasAnEnd) {
     var settler = new Fingerprints(Fingerprints.ADAPTIVE);
     settler.setCrowd(Crowd.of(1_000, 0));
     var link = new Link(0, 1, settler);
     link.far.write(new Frame.Watermark(1_000));
     link.settle();
     Obligations endless = batchOf(0, LongStream.empty());
-    endless.add(0, scattered(1), 1, Values.NONE, first, Epochs.FOREVER);
+    endless.add(0, scattered(1), 1, Values.NONE, first, hasAnEnd ? first + 600 : Epochs.FOREVER);
     link.ask(endless);
     link.settle();
 

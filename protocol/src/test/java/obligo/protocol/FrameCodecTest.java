@@ -147,9 +147,15 @@ class FrameCodecTest {
           all.addAll(List.of("keep", isRepeated, contents(new Frame.Ask(0, 0, rows)), tags));
       case Lasting.Release(var rows, var tags) ->
           all.addAll(List.of("release", contents(new Frame.Ask(0, 0, rows)), tags));
-      case Lasting.News(long mark, int included, var through, var news, var tags) ->
+      case Lasting.News(long mark, int included, var through, var news, var tags, var witnesses) ->
           all.addAll(
-              List.of("news", included, through, contents(new Frame.Answer(mark, news)), tags));
+              List.of(
+                  "news",
+                  included,
+                  through,
+                  contents(new Frame.Answer(mark, news)),
+                  tags,
+                  witnesses));
       case Lasting.OfShare(int number, var inner) -> all.addAll(List.of(number, contents(inner)));
       default -> all.add(frame);
     }

@@ -81,8 +81,18 @@ class GoldenFramesTest {
         new Lasting.Resumed(false, 78),
         new Lasting.Keep(batch, tags, false),
         new Lasting.News(
-            79, 1, Frontier.of(40), new Answers(matches, List.of(), Coverage.of(40)), tags),
-        new Lasting.Saved(new InstanceId(18, 0, 0), Frontier.of(40)),
+            79,
+            1,
+            Frontier.of(40),
+            new Answers(matches, List.of(), Coverage.of(40)),
+            tags,
+            LongArrayList.of(0, -5)),
+        new Lasting.Saved(new InstanceId(18, 0, 0), Frontier.of(40), 3_000),
+        new Lasting.Due(41, FOREVER),
+        new Lasting.Mistaken(),
+        new Lasting.TakesPrefixes(9),
+        new Lasting.NeedsWholeKeys(),
+        new Lasting.OfShare(3, new Lasting.Divide(4)),
         new Lasting.Taken(20_000),
         new Lasting.Rest(),
         new Lasting.Back(),
@@ -94,12 +104,17 @@ class GoldenFramesTest {
             new Lasting.Resume(
                 new Lasting.Cursor(
                     77, new InstanceId(17, 2, 1), UNEVEN, Map.of(1, InstanceId.firstOf(9))),
-                new Lasting.Share(List.of(0, 1, 3), 5, 1))),
+                new Lasting.Share(List.of(0, 1, 3), 3, 4, 1))),
         new Lasting.OfShare(3, new Lasting.Keep(batch, tags, true)),
         new Lasting.OfShare(
             3,
             new Lasting.News(
-                79, 2, UNEVEN, new Answers(matches, List.of(), Coverage.EVERYTHING), tags)),
+                79,
+                2,
+                UNEVEN,
+                new Answers(matches, List.of(), Coverage.EVERYTHING),
+                tags,
+                LongArrayList.of(7, 7))),
         new Lasting.Release(batch, tags));
   }
 

@@ -334,6 +334,7 @@ public final class EventOwner {
   /** The log keeps a shelf's tail in its heap, so to shelve only a few would take more room. */
   private boolean needsTheStore() {
     return holdsMany()
+        || paths.held.hasAnyFor(durable, plans)
         || producer.logIsFull()
         || (producer.logIsShort() && pending.openInstances() > 2L * ShelfSizes.USUAL.tail());
   }

@@ -94,6 +94,12 @@ final class HeldRules {
         });
   }
 
+  /** Whether instances wait here that the durable path would take. */
+  boolean hasAnyFor(Handover durable, Plans plans) {
+    return queues.keySet().stream()
+        .anyMatch(rule -> durable.takesSoon(plans.version(rule.version()).rule(rule.number())));
+  }
+
   boolean isEmpty() {
     return queues.isEmpty();
   }

@@ -36,17 +36,32 @@ final class AskedRows {
 
   /** It is an error to add one after {@link #ask}. */
   Row add(Question question, long keyHigh, long keyLow, Values arguments, long from, long to) {
+    return add(question, keyHigh, keyLow, 0, arguments, from, to);
+  }
+
+  /** The same for a key's prefix, which only this very node may be asked. */
+  Row add(
+      Question question,
+      long keyHigh,
+      long keyLow,
+      int prefixBits,
+      Values arguments,
+      long from,
+      long to) {
     Layout layout = context.layout();
     boolean isGroup = nodes.length > 1;
     int participant =
         isGroup ? layout.hub(KeyDigest.partition(keyHigh, layout.partitions())) : nodes[0];
     Part part = byParticipant.computeIfAbsent(participant, _ -> new Part());
-    // A hub would add up the counts of nodes, which have a cursor each.
-    Question asked =
-        isGroup && question.need() != Need.EVENTS
-            ? new Question(question.query(), Need.NODES)
-            : question;
-    var _ = part.batch.add(part.batch.number(asked), keyHigh, keyLow, arguments, from, to);
+    Question asked = question;
+    if (isGroup && question.need() != Need.EVENTS) {
+      // A hub would add up the counts of nodes, which have a cursor each.
+      asked = new Question(question.query(), Need.NODES);
+    } else if (prefixBits > 0 && question.need() == Need.ANY) {
+      asked = new Question(question.query(), Need.EPOCHS); // The first match may be false.
+    }
+    int row = part.batch.add(part.batch.number(asked), keyHigh, keyLow, arguments, from, to);
+    part.batch.setPrefixBits(row, prefixBits);
     part.rows.add(new Row(part, from, to));
     return part.rows.getLast();
   }
@@ -166,6 +181,12 @@ final class AskedRows {
             epoch,
             found.value(at),
             found.report(at));
+        if (batch.prefixBits(found.obligation(at)) > 0) {
+          if (found.witness(at) == Matches.NO_WITNESS) {
+            throw new IllegalStateException("A match of a prefix has no witness");
+          }
+          row.matches.setWitness(row.matches.size() - 1, found.witness(at));
+        }
       }
       weight += Weight.of(found);
       gaps.addAll(answers.gaps());

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import obligo.model.BadInput;
+import obligo.model.Epochs;
 import obligo.protocol.Frontier;
 import obligo.protocol.InstanceId;
 import obligo.protocol.Lasting;
@@ -22,6 +23,14 @@ final class AskedSource {
   static final int MOST_UNANSWERED_ROWS = 1 << 17;
 
   private static final int MOST_UNANSWERED_BATCHES = 64;
+
+  /** A keeper that could not take a prefix is sent none for so many times the age of copying. */
+  private static final int AGES_OF_WHOLE_KEYS = 10;
+
+  /** To ask for a shorter quiet would cost more than the news that it saves. */
+  private static final int LEAST_QUIET_EPOCHS = 6;
+
+  private static final Lasting.Due ALL_IS_DUE = new Lasting.Due(-1, -1);
 
   private record Unanswered(List<Tag> tags, int weight) {}
 
@@ -43,6 +52,13 @@ final class AskedSource {
 
   /** The weight of the news that it has taken since it last said so. */
   private int taken;
+
+  private Lasting.Due due = ALL_IS_DUE;
+  private long firstOfPrefixes = Epochs.FOREVER;
+  private long wholeKeysBefore;
+
+  /** The settler is next told what is saved once a cursor is through this epoch. */
+  private long tellSavedAt;
 
   AskedSource(DurableContext context, Source source, Heard heard, InstanceTable instances) {
     releases = new Releases(context.tables(), instances, source.number());
@@ -77,6 +93,9 @@ final class AskedSource {
     leaving.clear();
     releases.restart();
     taken = 0;
+    tellSavedAt = 0;
+    due = ALL_IS_DUE;
+    firstOfPrefixes = Epochs.FOREVER;
     heard.forgetWhatWasWritten();
     firstUnasked = null;
     send(new Lasting.Resume(heard.cursor(), source.share()));
@@ -97,7 +116,49 @@ final class AskedSource {
       }
       case Lasting.News _, Lasting.LeftOut _, Lasting.Back _ -> inbox.add(frame);
       case Lasting.Released _ -> releases.noteSaved();
+      case Lasting.TakesPrefixes(long from) -> firstOfPrefixes = from;
+      case Lasting.NeedsWholeKeys _ -> {
+        wholeKeysBefore =
+            context.journal().next() + AGES_OF_WHOLE_KEYS * context.durability().ageEpochs();
+        restart();
+      }
+      case Lasting.Divide _ -> throw new BadInput("Only a share can be divided");
     }
+  }
+
+  /** Whether a row whose window begins in this epoch may be sent with just a prefix of its key. */
+  boolean takesAPrefixFrom(long from) {
+    long present = Math.max(context.journal().next(), heard.cursor().through().least());
+    return from >= Math.max(firstOfPrefixes, wholeKeysBefore)
+        && from >= present - context.durability().recentEpochs();
+  }
+
+  /** Comes before a cursor is written that covers the match. Keepers let no row go for a match. */
+  void noteMistake() {
+    if (firstUnasked != null && nodes.length == 1) {
+      send(new Lasting.Mistaken());
+    }
+  }
+
+  /** Tells the settler of the next deadlines, if it would else speak too late, or too often. */
+  void expect(long ofAll, long ofAny) {
+    Frontier through = heard.cursor().through();
+    if (firstUnasked != null
+        && (mustTell(ofAll, due.ofAll(), through.least())
+            || mustTell(ofAny, due.ofAny(), through.most()))) {
+      due = new Lasting.Due(ofAll, ofAny);
+      send(due);
+    }
+  }
+
+  private static boolean mustTell(long next, long told, long reached) {
+    return next < told
+        || (told < next && told <= reached && next >= Epochs.plus(reached, LEAST_QUIET_EPOCHS));
+  }
+
+  /** Whether it should have answered through this epoch, and has not. */
+  boolean isBehind(long epoch) {
+    return heard.cursor().through().most() < epoch && due.ofAll() <= epoch;
   }
 
   /** Ends the session and deletes the cursor, unless the settler has yet to answer at all. */
@@ -180,6 +241,7 @@ final class AskedSource {
 
   /** Moves the cursor by this news, and returns the rows that it now includes, if any. */
   List<Tag> follow(Lasting.News news) {
+    tellSavedAt = news.answers().matches().size() > 0 ? 0 : tellSavedAt;
     taken += 1 + Weight.of(news.answers().matches());
     if (taken >= context.durability().weightOfAPiece()) {
       send(new Lasting.Taken(taken));
@@ -216,18 +278,27 @@ final class AskedSource {
     return heard.cursor().equals(written);
   }
 
-  /** Writes the cursor, and tells the node once it is saved. */
-  void write() {
+  /** Writes the cursor. Once that is saved it tells the node, if some rows may then go. */
+  void write(long openInstances) {
     Cursor cursor = heard.cursorToWrite();
     written = cursor;
 
     Progress.HEARD.put(context.tables(), number(), heard::write);
+    if (cursor.through().least() < tellSavedAt) {
+      return;
+    }
+    long heartbeat = context.durability().epochsOfAHeartbeat();
+    boolean lags = !cursor.equals(heard.cursor());
+    tellSavedAt =
+        lags
+            ? 0
+            : Epochs.plus(Math.max(0, cursor.through().least()) / heartbeat * heartbeat, heartbeat);
     context
         .tables()
         .whenSaved(
             () -> {
               if (firstUnasked != null) {
-                send(new Lasting.Saved(cursor.end(), cursor.through()));
+                send(new Lasting.Saved(cursor.end(), cursor.through(), openInstances));
               }
             });
   }

@@ -3,22 +3,22 @@ package obligo.engine.durable;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import obligo.language.Place;
 import obligo.model.Epochs;
 import obligo.planner.Lookup;
 import obligo.planner.Need;
+import obligo.planner.Query;
 import obligo.planner.Values;
 import obligo.protocol.Frontier;
 import obligo.protocol.InstanceId;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Lasting;
 import obligo.protocol.Lasting.Share;
+import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
 import obligo.protocol.Question;
 
@@ -33,13 +33,10 @@ final class AskedSources {
   private final InstanceTable instances;
   private final StepOrder order;
   private final KeyDigest digest;
-  private final Names<Lasting.Share> shares;
+  private final Divisions divisions;
 
   /** A step may add a source while they are being gone through. */
   private final NavigableMap<Integer, AskedSource> byNumber = new ConcurrentSkipListMap<>();
-
-  /** The numbers of a group's shares, or 0. To hash a large group for each instance would cost. */
-  private final IdentityHashMap<Place, int[]> sharesOfGroups = new IdentityHashMap<>();
 
   /** That of the batches which are being made. */
   private Weight weight = new Weight();
@@ -49,8 +46,7 @@ final class AskedSources {
     this.order = order;
     this.instances = instances;
     digest = context.newDigest();
-    shares =
-        new Names<>(context.tables(), Progress.SHARE, Lasting.Share::write, Lasting.Share::read);
+    divisions = new Divisions(context);
     Progress.HEARD.forEach(
         context.tables(),
         (in, number) -> {
@@ -80,16 +76,12 @@ final class AskedSources {
     } else if (place.size() <= context.durability().fewNodes()) {
       return place.stream().map(node -> numbered(node, instance)).toList();
     }
-    int[] numbers =
-        sharesOfGroups.computeIfAbsent(lookup.place(), _ -> new int[Share.PARTS * Share.COPIES]);
-    int part = KeyDigest.partition(instance.keyOf(lookup, digest).high(), Share.PARTS);
+    long keyHigh = instance.keyOf(lookup, digest).high();
     List<AskedSource> keepers = new ArrayList<>(Share.COPIES);
-    for (int copy = 0, at = part * Share.COPIES; copy < Share.COPIES; copy++, at++) {
-      if (numbers[at] == 0) {
-        numbers[at] =
-            Source.FIRST_SHARE + shares.numberOf(new Share(List.copyOf(place), part, copy));
-      }
-      keepers.add(numbered(numbers[at], instance));
+    for (int copy = 0; copy < Share.COPIES; copy++) {
+      keepers.add(
+          numbered(
+              divisions.sourceOf(lookup.place(), place, instance.id, keyHigh, copy), instance));
     }
     return keepers;
   }
@@ -119,14 +111,36 @@ final class AskedSources {
   }
 
   private Source sourceOf(int number) {
-    return new Source(
-        number, number < Source.FIRST_SHARE ? null : shares.get(number - Source.FIRST_SHARE));
+    return divisions.source(number);
+  }
+
+  /** See {@link Divisions#mayAsk}. */
+  boolean mayAsk(InstanceId row, AskedSource asked) {
+    return divisions.mayAsk(row, asked.number());
+  }
+
+  /** Whether a match with this witness is one of the key that a row's lookup asks about. */
+  boolean verify(StoredInstance row, Lookup lookup, long witness) {
+    if (witness == Matches.NO_WITNESS) {
+      return true;
+    }
+    StoredInstance.Key key = row.keyOf(lookup, digest);
+    boolean isTrue = witness == Matches.witnessOf(key.high(), key.low());
+    if (!isTrue) {
+      of(row, lookup).forEach(AskedSource::noteMistake);
+    }
+    return isTrue;
   }
 
   /** What comes after a rest is dropped. */
   void receive(int source, Lasting.ToOwner frame) {
     AskedSource asked = byNumber.get(source);
-    if (asked != null) {
+    if (asked != null
+        && frame instanceof Lasting.Divide(int parts)
+        && source >= Source.FIRST_SHARE) {
+      // The epoch after that of the end may have been copied in part.
+      divisions.divide(source, parts, InstanceId.firstOf(order.end().epoch() + 2));
+    } else if (asked != null) {
       asked.receive(frame);
     }
   }
@@ -140,6 +154,20 @@ final class AskedSources {
   /** Ends the sessions. It is an error while any instance or release has a row. */
   void rest() {
     all().removeIf(AskedSource::rest);
+  }
+
+  /** Ends the sessions of divisions that are over. No earlier epoch has an open instance. */
+  void restOldDivisions(long oldest) {
+    all()
+        .removeIf(
+            asked -> {
+              InstanceId end = divisions.endOf(asked.number());
+              return end != null
+                  && end.epoch() <= oldest
+                  && instances.scan(InstanceId.firstOf(0), end, 1).rows().isEmpty()
+                  && asked.releases().isEmpty()
+                  && asked.rest();
+            });
   }
 
   /**
@@ -222,7 +250,7 @@ final class AskedSources {
     for (StoredInstance instance : decided) {
       for (Lookup lookup : instance.lookups()) {
         if (lookup.last() == Epochs.FOREVER && of(instance, lookup).contains(asked)) {
-          add(instance, lookup, asked, 0, batches);
+          var _ = add(instance, lookup, asked, 0, batches);
         }
       }
     }
@@ -261,8 +289,8 @@ final class AskedSources {
   }
 
   /** Writes the cursors, for a cut that follows at once. */
-  void write() {
-    all().stream().filter(asked -> !asked.isWritten()).forEach(AskedSource::write);
+  void write(long openInstances) {
+    all().stream().filter(asked -> !asked.isWritten()).forEach(asked -> asked.write(openInstances));
     all().forEach(asked -> asked.releases().write());
   }
 
@@ -271,13 +299,22 @@ final class AskedSources {
       for (AskedSource asked : of(instance, lookup)) {
         long through = asked.heard().through(instance.id).least();
         if (through < instance.to(lookup) && !instance.isSatisfied(lookup, through)) {
-          add(instance, lookup, asked, Math.max(instance.from(lookup), through + 1), batches);
+          long from = Math.max(instance.from(lookup), through + 1);
+          Obligations rows = add(instance, lookup, asked, from, batches);
+          // Each match of a prefix needs a witness, so one pays only if it waits for a single
+          // match.
+          if (lookup.need() == Need.ANY
+              && lookup.query() instanceof Query.Events
+              && asked.takesAPrefixFrom(from)) {
+            rows.setPrefixBits(rows.size() - 1, context.durability().prefixBits());
+          }
         }
       }
     }
   }
 
-  private void add(
+  /** Returns the obligations to which it has added the last. */
+  private Obligations add(
       StoredInstance instance,
       Lookup lookup,
       AskedSource asked,
@@ -310,5 +347,6 @@ final class AskedSources {
             new Lasting.Tag(
                 instance.id,
                 instance.step == null ? instances.storedNumberOf(lookup) : instance.step.nonce()));
+    return rows;
   }
 }

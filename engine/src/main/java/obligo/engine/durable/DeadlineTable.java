@@ -88,6 +88,11 @@ final class DeadlineTable {
     return due;
   }
 
+  /** No row of the lane has an earlier epoch. */
+  long firstEpoch(long lane) {
+    return Math.min(Epochs.FOREVER, firstEpochs.get(lane));
+  }
+
   private long firstEpochAfter(long lane, long epoch) {
     List<Row> next =
         tables.scan(Table.DEADLINES, endKey(lane, epoch), endKey(lane, Epochs.FOREVER), 1);

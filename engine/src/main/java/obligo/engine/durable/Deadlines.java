@@ -1,6 +1,9 @@
 package obligo.engine.durable;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +29,9 @@ final class Deadlines {
   /** For a source that has nothing more due, how far it had answered when that was found. */
   private final Map<Integer, Frontier> taken = new HashMap<>();
 
+  /** By source, no lane of a single member has an earlier epoch. So most news looks at none. */
+  private final Int2LongMap firstOfMembers = new Int2LongOpenHashMap();
+
   Deadlines(Tables tables) {
     table = new DeadlineTable(tables);
   }
@@ -36,17 +42,31 @@ final class Deadlines {
     if (!countsNodes || through.nodes() == 1) {
       add(source.number(), through.least(), next.applyAsLong(through.least()), id);
     } else if (next.applyAsLong(through.least()) > through.most()) {
-      add(laneOf(source, FOREMOST), through.most(), next.applyAsLong(through.least()), id);
+      add(source, FOREMOST, through.most(), next.applyAsLong(through.least()), id);
     } else {
       for (int node : source.nodes()) {
-        add(laneOf(source, node), through.at(node), next.applyAsLong(through.at(node)), id);
+        add(source, node, next.applyAsLong(through.at(node)), id);
       }
     }
   }
 
   /** Waits until a share has answered for one of its members through an epoch. */
   void add(AskedSource share, int member, long epoch, InstanceId id) {
-    add(laneOf(share, member), share.heard().cursor().through().at(member), epoch, id);
+    add(share, member, share.heard().cursor().through().at(member), epoch, id);
+  }
+
+  private void add(AskedSource share, int member, long through, long epoch, InstanceId id) {
+    if (through < epoch) {
+      firstOfMembers.put(share.number(), Math.min(epoch, firstOfMembers.get(share.number())));
+    }
+    add(laneOf(share, member), through, epoch, id);
+  }
+
+  /** Lets a source know of its next deadlines. */
+  void tell(AskedSource source) {
+    source.expect(
+        table.firstEpoch(source.number()),
+        source.nodes().length == 1 ? Epochs.FOREVER : firstOfMembers.get(source.number()));
   }
 
   private void add(long lane, long through, long epoch, InstanceId id) {
@@ -62,7 +82,8 @@ final class Deadlines {
   /** About so many of those that would be due if all a source's nodes had reached an epoch. */
   List<InstanceId> peek(AskedSource source, long epoch, int limit) {
     List<InstanceId> due = new ArrayList<>();
-    forEachLane(source, (lane, _) -> due.addAll(table.peek(lane, epoch, limit - due.size())));
+    forEachLane(
+        source, epoch, (lane, _) -> due.addAll(table.peek(lane, epoch, limit - due.size())));
     return due;
   }
 
@@ -73,17 +94,33 @@ final class Deadlines {
       return List.of();
     }
     List<InstanceId> due = new ArrayList<>();
-    forEachLane(source, (lane, epoch) -> due.addAll(table.take(lane, epoch, limit - due.size())));
+    forEachLane(
+        source,
+        through.most(),
+        (lane, epoch) -> due.addAll(table.take(lane, epoch, limit - due.size())));
+    if (hasMembersDue(source, through.most())) {
+      firstOfMembers.put(
+          source.number(),
+          Arrays.stream(source.nodes())
+              .mapToLong(node -> table.firstEpoch(laneOf(source, node)))
+              .reduce(table.firstEpoch(laneOf(source, FOREMOST)), Math::min));
+    }
     if (due.size() < limit) {
       taken.put(source.number(), through);
     }
     return due;
   }
 
-  private static void forEachLane(AskedSource source, BiConsumer<Long, Long> takerOfLaneAndEpoch) {
+  private boolean hasMembersDue(AskedSource source, long epoch) {
+    return source.nodes().length > 1 && firstOfMembers.get(source.number()) <= epoch;
+  }
+
+  /** It may leave out lanes that have nothing through the last epoch. */
+  private void forEachLane(
+      AskedSource source, long last, BiConsumer<Long, Long> takerOfLaneAndEpoch) {
     Frontier through = source.heard().cursor().through();
     takerOfLaneAndEpoch.accept((long) source.number(), through.least());
-    if (through.nodes() > 1) {
+    if (hasMembersDue(source, last)) {
       takerOfLaneAndEpoch.accept(laneOf(source, FOREMOST), through.most());
       for (int node : source.nodes()) {
         takerOfLaneAndEpoch.accept(laneOf(source, node), through.at(node));

@@ -1,5 +1,6 @@
 package obligo.engine.durable;
 
+import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
 import obligo.engine.rules.Plans;
 import obligo.engine.store.Tables;
@@ -12,15 +13,18 @@ import obligo.protocol.Peers;
 /**
  * What the owner and the settler of one node's durable path share.
  *
+ * @param instanceBytes the heap that open instances may take on the other paths
  * @param sender sends a frame to a node, which may be this one
  */
 public record DurableContext(
     Layout layout,
     int node,
+    int epochMs,
     SavedEpochs journal,
     Plans plans,
     Tables tables,
     Durability durability,
+    LongSupplier instanceBytes,
     Peers peers,
     ObjIntConsumer<Lasting> sender) {
   KeyDigest newDigest() {

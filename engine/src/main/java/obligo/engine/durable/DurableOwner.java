@@ -183,9 +183,12 @@ final class DurableOwner {
     return Math.max(work, due.size());
   }
 
-  /** Asks about the steps that judging has added. */
-  void askAboutNewSteps() {
+  /** Asks about the steps that judging has added, and for the silence that its deadlines need. */
+  void askAboutWhatIsNew() {
     steps.forerunners().ask();
+    if (isConsistent()) {
+      sources.all().forEach(deadlines::tell);
+    }
   }
 
   /** Counts instances before this one that wait for a node which is behind an epoch. */
@@ -205,9 +208,7 @@ final class DurableOwner {
         left -= due.size();
       }
     }
-    if (lastHeard != null
-        && lastHeard.heard().cursor().through().most() < epoch
-        && epoch < Epochs.FOREVER) {
+    if (lastHeard != null && lastHeard.isBehind(epoch) && epoch < Epochs.FOREVER) {
       wokenBefore.entrySet().stream()
           .filter(each -> each.getValue() >= COSTLY_ROWS)
           .forEach(each -> waits.addCostly(each.getKey(), each.getValue()));
@@ -280,20 +281,24 @@ final class DurableOwner {
     for (int row = 0; row < matches.size(); row++) {
       Lasting.Tag tag = news.tags().get(matches.obligation(row));
       int node = asked.nodes().length == 1 ? asked.nodes()[0] : matches.node(row);
+      long witness = news.witnesses().getLong(matches.obligation(row));
       // A row that an earlier session stored may begin before what has been heard since.
-      if (matches.epoch(row) > asked.heard().through(tag.instance()).at(node)) {
+      if (matches.epoch(row) > asked.heard().through(tag.instance()).at(node)
+          && sources.mayAsk(tag.instance(), asked)) {
         if (asked.nodes().length > 1 && matches.epoch(row) > news.through().at(node)) {
           // It may count only once this keeper is further than the other.
           deadlines.add(asked, node, matches.epoch(row), tag.instance());
         }
-        byRow
-            .computeIfAbsent(tag.instance(), _ -> new Matches())
-            .add(
-                tag.slot(),
-                node + asked.offsetOfNodes(),
-                matches.epoch(row),
-                matches.value(row),
-                matches.report(row));
+        Matches ofRow = byRow.computeIfAbsent(tag.instance(), _ -> new Matches());
+        ofRow.add(
+            tag.slot(),
+            node + asked.offsetOfNodes(),
+            matches.epoch(row),
+            matches.value(row),
+            matches.report(row));
+        ofRow.setWitness(ofRow.size() - 1, witness);
+      } else if (witness != Matches.NO_WITNESS) {
+        asked.noteMistake(); // Nothing will verify it.
       }
     }
     byRow.forEach((id, found) -> arrivingFor(id).matches.add(found));
@@ -349,7 +354,9 @@ final class DurableOwner {
   private void add(Matches news, StoredInstance instance, Long2LongMap lastTold) {
     for (int row = 0; row < news.size(); row++) {
       Lookup lookup = instances.lookupOfTag(instance, news.obligation(row));
-      if (lookup == null || instance.isSatisfied(lookup, news.epoch(row))) {
+      if (lookup == null
+          || !sources.verify(instance, lookup, news.witness(row))
+          || instance.isSatisfied(lookup, news.epoch(row))) {
         continue;
       }
       long last =

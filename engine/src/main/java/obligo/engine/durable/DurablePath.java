@@ -56,6 +56,8 @@ public final class DurablePath implements Handover {
 
   private static final int MOST_OPEN_IN_A_BACKLOG = 1 << 16;
 
+  private static final int MOST_OPEN_FOR_RUNS = 1 << 16;
+  private static final int AGE_IN_A_SHORTAGE = 3;
   private static final int LATE_EPOCHS = 4;
   private static final int EPOCHS_OF_GRACE = 5;
   private static final int SOON_MS = 60_000;
@@ -111,8 +113,8 @@ public final class DurablePath implements Handover {
       FailureWindow failures,
       Settler ordinary,
       long nonce,
-      int epochMs,
       int workAStep) {
+    int epochMs = context.epochMs();
     rowsAStep = Math.max(LEAST_ROWS_OF_A_STEP, workAStep / WORK_A_ROW);
     this.context = context;
     this.failures = failures;
@@ -167,7 +169,7 @@ public final class DurablePath implements Handover {
 
   @Override
   public void noteShortage(boolean isShort) {
-    isHeapShort = isShort;
+    isHeapShort = isShort || context.peers().hasHandedBack(context.durability().ageEpochs());
   }
 
   @Override
@@ -240,8 +242,7 @@ public final class DurablePath implements Handover {
   public boolean takesOverFromBehind() {
     long present = context.journal().next() - LATE_EPOCHS;
     return !overlapping.isEmpty()
-        && sources.all().stream()
-            .anyMatch(each -> each.heard().cursor().through().most() < present);
+        && sources.all().stream().anyMatch(each -> each.isBehind(present));
   }
 
   /** Does a bounded amount of work, and returns when to call again. */
@@ -269,7 +270,7 @@ public final class DurablePath implements Handover {
       workDone += owner.applyArriving(rowsAStep); // Only a cut can make room.
       isLeft = true;
     }
-    owner.askAboutNewSteps();
+    owner.askAboutWhatIsNew();
     isCopyingLeft = copier.next() < oldEnough && !copier.isWaiting() && !sources.all().isEmpty();
     long dueMs = Math.min(settleAtMs, Math.min(commit(), handOver()));
     ShelvedSet shelved = producer.shelved();
@@ -282,14 +283,24 @@ public final class DurablePath implements Handover {
 
   /**
    * A closed node has no later epochs, so its last instances come of age by the clock. In a
-   * shortage, the epochs that cannot be declared count too.
+   * shortage, all that are not about to be decided are old enough.
    */
   private long endOfTheOld() {
     closedAtMs = context.journal().closed() ? Math.min(closedAtMs, nowMs) : Long.MAX_VALUE;
     boolean areAllOld = closedAtMs <= nowMs - ageMs;
     long declared = pending.firstUndeclared();
-    long present = isHeapShort ? context.journal().next() : declared;
-    return areAllOld ? declared : Math.min(declared, present - context.durability().ageEpochs());
+    long age = context.durability().ageEpochs();
+    long end =
+        isHeapShort
+            ? context.journal().next() - Math.min(age, AGE_IN_A_SHORTAGE)
+            : endOfTheRun(declared - age);
+    return areAllOld ? declared : Math.min(declared, end);
+  }
+
+  /** A batch costs several packets however small it is, so few instances go early, in company. */
+  private long endOfTheRun(long epoch) {
+    long run = context.durability().epochsOfARun();
+    return pending.openInstances() > MOST_OPEN_FOR_RUNS ? epoch : Math.ceilDiv(epoch, run) * run;
   }
 
   /** The first epoch that a successor could ask about for the instances that are handed over. */
@@ -317,7 +328,10 @@ public final class DurablePath implements Handover {
     }
     boolean wantsCut =
         !tables.hasCut() && (tables.hasUnsaved() || !sources.areWritten() || saved < copier.next());
-    boolean isPressing = !tables.hasRoom() || settler.holdsUpAnOwner();
+    boolean isPressing =
+        !tables.hasRoom()
+            || settler.holdsUpAnOwner()
+            || (isHeapShort && saved + AGE_IN_A_SHORTAGE <= copier.next());
     if (wantsCut && owner.isConsistent() && (nowMs >= cutAtMs || isPressing)) {
       cut();
       wantsCut = false;
@@ -343,6 +357,7 @@ public final class DurablePath implements Handover {
     }
     long oldest =
         Math.min(copied, Math.min(pending.firstPendingFrom(0), producer.shelved().firstEpoch()));
+    sources.restOldDivisions(oldest);
     boolean isWhole = ++cutsSinceAWholeOne == CUTS_A_WHOLE_ONE || !mayLeaveRowsOut();
     sources.all().forEach(each -> each.heard().noteCut(isWhole));
     order.write(oldest, sources);
@@ -351,7 +366,7 @@ public final class DurablePath implements Handover {
     copier.write();
     audit.write(copied);
     owner.write();
-    sources.write();
+    sources.write(producer.shelved().openInstances());
     lateEvents.write();
     tables.whenSaved(
         () -> {

@@ -1,9 +1,10 @@
 package obligo.engine.durable;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,7 +14,6 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import obligo.engine.settler.JournalReader;
@@ -29,6 +29,7 @@ import obligo.protocol.Frontier;
 import obligo.protocol.Gap;
 import obligo.protocol.InstanceId;
 import obligo.protocol.Lasting;
+import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +79,7 @@ final class DurableSettler {
 
     journal = new JournalReader(context.journal());
     questions = new StoredQuestions(context.tables(), context.plans());
-    table = new ObligationTable(context.tables(), questions, context.newDigest());
+    table = new ObligationTable(context, questions);
     keepers = new Keepers(context, table, questions);
     rollCalls = new RollCalls(context);
     marks = new SplittableRandom(nonce);
@@ -104,7 +105,12 @@ final class DurableSettler {
         feed.noteSaved(saved, table::delete);
         table.setAccount(
             feed.account(), table.account(feed.account()).savedThrough(saved.through()));
+        if (Keepers.isOfAShare(feed)) {
+          keepers.of(feed).load().noteOpen(feed.account(), saved.open());
+        }
       }
+      case Lasting.Due due -> feedOf(caller).expect(due);
+      case Lasting.Mistaken _ -> feedOf(caller).noteMistake();
       case Lasting.Taken(int weight) -> feedOf(caller).noteTaken(weight);
       case Lasting.Rest _ -> {
         var _ = renew(feedOf(caller).account());
@@ -141,7 +147,9 @@ final class DurableSettler {
       followJournal(budget);
     }
     for (Feed feed : feeds.values()) {
-      feed.limitSearches();
+      if (feed.limitSearches() && Keepers.isOfAShare(feed)) {
+        keepers.of(feed).load().noteBusyKey();
+      }
       if (!isJoining(feed)) {
         feed.include(nowMs);
         dueMs = Math.min(dueMs, feed.answer(nowMs));
@@ -220,10 +228,20 @@ final class DurableSettler {
           ROLL_CALL_MS,
           reached -> {
             if (resuming.remove(caller, asked)) {
-              afresh.accept(reached);
+              afresh.accept(node -> beforeTheFirstRow(asked, reached.applyAsLong(node)));
             }
           });
     }
+  }
+
+  /**
+   * A group that is not divided has few keys. So its keeper begins with those that the first rows
+   * have missed, which costs less than to ask about each row.
+   */
+  private long beforeTheFirstRow(Lasting.Resume asked, long reached) {
+    long first =
+        Math.max(asked.cursor().end().epoch() - 1, reached - context.durability().recentEpochs());
+    return requireNonNull(asked.share()).parts() == 1 ? Math.min(first, reached) : reached;
   }
 
   private void begin(
@@ -233,7 +251,8 @@ final class DurableSettler {
             context,
             rollCalls,
             account,
-            source.nodes(),
+            source,
+            keepers.recentKeysOf(source.share()),
             start,
             frame -> context.sender().accept(source.label(frame), caller.owner()));
     feeds.put(caller, feed);
@@ -272,13 +291,15 @@ final class DurableSettler {
   private void store(Feed feed, Lasting.Keep keep) {
     List<byte[]> keys = List.of(table.add(feed.account(), keep.obligations(), keep.tags()));
     if (Keepers.isOfAShare(feed)) {
-      keepers.note(feed, keep.obligations());
+      keepers.note(feed, keep);
     }
     var stored =
         new Feed.Stored(
             keep,
             keys,
-            aboutStates(keep.obligations()),
+            keep.obligations().questions().stream()
+                .map(asked -> questions.query(questions.numberOf(asked)))
+                .toList(),
             table.account(feed.account()).mark(),
             0,
             keys.size());
@@ -385,10 +406,10 @@ final class DurableSettler {
     Visits visits =
         table.join(
             epochs.events(),
-            (key, asked, positions) -> {
+            (key, asked, witness, positions) -> {
               Feed feed = together.get(asked.owner());
               if (feed != null && asked.from() <= epoch && epoch <= asked.to()) {
-                match(asked, questions.ifAny(asked, key), epochs, positions, feed);
+                match(asked, witness, questions.ifAny(asked, key), epochs, positions, feed);
               }
             });
     questions.states().forEach(state -> follow(state, epochs, together, visits));
@@ -436,7 +457,13 @@ final class DurableSettler {
                     (epoch, value) ->
                         feed.offer(
                             new Feed.Found(
-                                asked.tag(), context.node(), epoch, value, Values.NONE, null)));
+                                asked.tag(),
+                                context.node(),
+                                epoch,
+                                value,
+                                Values.NONE,
+                                Matches.NO_WITNESS,
+                                null)));
           }
         };
     if (!changes
@@ -444,23 +471,15 @@ final class DurableSettler {
         .keysSetIn(
             epochs.epoch(),
             epochs.through(),
-            (high, low) -> table.visit(state, high, low, 1, visits, tell))) {
+            (high, low) -> table.visit(state, high, low, visits, tell))) {
       table.visitAll(state, visits, tell);
     }
-  }
-
-  private IntPredicate aboutStates(Obligations batch) {
-    var numbers = new BitSet();
-    for (int i = 0; i < batch.questions().size(); i++) {
-      int number = questions.numberOf(batch.questions().get(i));
-      numbers.set(i, questions.query(number) instanceof Query.States);
-    }
-    return row -> numbers.get(batch.question(row));
   }
 
   /** Gives the feed those of the events that pass the filter. */
   private void match(
       StoredObligation asked,
+      long witness,
       byte @Nullable [] satisfied,
       Batch epoch,
       IntList positions,
@@ -480,6 +499,7 @@ final class DurableSettler {
                   epoch.epoch(),
                   position,
                   query.report(event),
+                  witness,
                   satisfied));
         }
       }
@@ -487,7 +507,7 @@ final class DurableSettler {
     if (count > 0 && !query.reportsEvents()) {
       feed.offer(
           new Feed.Found(
-              asked.tag(), context.node(), epoch.epoch(), count, Values.NONE, satisfied));
+              asked.tag(), context.node(), epoch.epoch(), count, Values.NONE, witness, satisfied));
     }
   }
 }

@@ -2,6 +2,8 @@ package obligo.engine.durable;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,7 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
+import obligo.model.Epochs;
+import obligo.planner.Query;
 import obligo.planner.Values;
 import obligo.protocol.Answers;
 import obligo.protocol.Coverage;
@@ -41,39 +44,50 @@ final class Feed {
   /** A search takes a trip or more, so small batches go together, with about so many rows. */
   private static final int MOST_ROWS_SEARCHED = 4096;
 
-  /** The silence of some members waits so long for that of the others. */
-  private static final int SILENCE_WAIT_MS = 110;
-
   /** The rows from {@code first} up to {@code end} of a saved batch, which the cursor lacks. */
   record Stored(
-      Lasting.Keep batch,
-      List<byte[]> keys,
-      IntPredicate isAboutAState,
-      long mark,
-      int first,
-      int end) {
+      Lasting.Keep batch, List<byte[]> keys, List<Query> queries, long mark, int first, int end) {
     InstanceId instanceAt(int row) {
       return batch.tags().get(row).instance();
     }
 
+    Query queryAt(int row) {
+      return queries.get(batch.obligations().question(row));
+    }
+
     Stored part(int from, int to) {
-      return new Stored(batch, keys, isAboutAState, mark, from, to);
+      return new Stored(batch, keys, queries, mark, from, to);
     }
   }
 
   /**
    * A match.
    *
+   * @param witness that of its key, if its row has only a prefix
    * @param satisfied the key of its row, if that needs no other
    */
   @SuppressWarnings("ArrayRecordComponent") // Matches are never compared.
   record Found(
-      Tag tag, int node, long epoch, long value, Values report, byte @Nullable [] satisfied) {
+      Tag tag,
+      int node,
+      long epoch,
+      long value,
+      Values report,
+      long witness,
+      byte @Nullable [] satisfied) {
+    /** A match that has no witness of its own is given this one. */
     static void forEachIn(
-        Matches all, Tag tag, byte @Nullable [] satisfied, Consumer<Found> taker) {
+        Matches all, Tag tag, long witness, byte @Nullable [] satisfied, Consumer<Found> taker) {
       for (int at = 0; at < all.size(); at++) {
         taker.accept(
-            new Found(tag, all.node(at), all.epoch(at), all.value(at), all.report(at), satisfied));
+            new Found(
+                tag,
+                all.node(at),
+                all.epoch(at),
+                all.value(at),
+                all.report(at),
+                all.witness(at) == Matches.NO_WITNESS ? witness : all.witness(at),
+                satisfied));
       }
     }
   }
@@ -81,6 +95,7 @@ final class Feed {
   private final DurableContext context;
   private final int account;
   private final int piece;
+
   private final int[] nodes;
   private final Consumer<Lasting> toOwner;
   private final Deque<Stored> stored = new ArrayDeque<>();
@@ -89,10 +104,12 @@ final class Feed {
   /** The matches whose rows can go once the owner has saved a cursor that covers them. */
   private final Deque<Found> satisfied = new ArrayDeque<>();
 
-  /** For each node: it has all matches through this epoch. */
-  private final long[] through;
+  private final NewsSchedule schedule;
 
-  /** And rows have been looked up through this one, so a new row comes too late for it. */
+  /** Those of its share, if it has one. */
+  private final @Nullable RecentKeys recentKeys;
+
+  /** For each node, rows have been looked up through this epoch, so a new row comes too late. */
   private final long[] lookedUp;
 
   /** As in the {@link Cursor}. */
@@ -101,32 +118,33 @@ final class Feed {
   private final RollCalls rollCalls;
   private boolean isCancelled;
   private InstanceId end;
-  private Frontier told;
-  private boolean hasMoved;
-  private long answerAtMs = Long.MAX_VALUE;
+  private long firstOfPrefixes = Epochs.FOREVER;
+  private boolean needsWholeKeys;
   private int untakenWeight;
   private int rowsAtOnce = Integer.MAX_VALUE;
   private Matches matches = new Matches();
   private Weight weight = new Weight();
   private final List<Tag> tags = new ArrayList<>();
+  private final LongList witnesses = new LongArrayList();
   private final List<Gap> gaps = new ArrayList<>();
 
   Feed(
       DurableContext context,
       RollCalls rollCalls,
       int account,
-      int[] nodes,
+      Source source,
+      @Nullable RecentKeys recentKeys,
       Cursor start,
       Consumer<Lasting> toOwner) {
     this.context = context;
     this.account = account;
     piece = context.durability().weightOfAPiece();
-    this.nodes = nodes;
+    nodes = source.nodes();
+    this.recentKeys = recentKeys;
     this.toOwner = toOwner;
     end = start.end();
-    told = start.through();
-    through = Arrays.stream(nodes).mapToLong(told::at).toArray();
-    lookedUp = through.clone();
+    schedule = new NewsSchedule(source, start.through(), context);
+    lookedUp = Arrays.stream(nodes).mapToLong(start.through()::at).toArray();
     this.rollCalls = rollCalls;
     leftOut = new TreeMap<>(start.leftOut());
     awaitTheLeftOut();
@@ -138,7 +156,7 @@ final class Feed {
   }
 
   long through(int node) {
-    return through[Arrays.binarySearch(nodes, node)];
+    return schedule.through(node);
   }
 
   boolean takesEpochs() {
@@ -190,9 +208,13 @@ final class Feed {
     if (firstWithout != null && !found.tag().instance().isBefore(firstWithout)) {
       return;
     }
-    if (tags.isEmpty() || !tags.getLast().equals(found.tag())) {
+    if (tags.isEmpty()
+        || !tags.getLast().equals(found.tag())
+        || witnesses.getLong(tags.size() - 1) != found.witness()) {
       tags.add(found.tag());
+      witnesses.add(found.witness());
     }
+    schedule.noteMatch(found.node(), found.epoch());
     matches.add(tags.size() - 1, found.node(), found.epoch(), found.value(), found.report());
     weight.add(found.report());
     if (found.satisfied() != null && satisfied.size() < MOST_SATISFIED) {
@@ -207,35 +229,41 @@ final class Feed {
   /** Notes that it has been offered all of a node's matches through an epoch. */
   void advance(int node, long epoch, List<Gap> newGaps) {
     noteLookedUp(node, epoch);
-    through[Arrays.binarySearch(nodes, node)] = epoch;
+    schedule.advance(node, epoch);
     gaps.addAll(newGaps);
-    hasMoved = true;
+  }
+
+  void expect(Lasting.Due due) {
+    schedule.expect(due);
   }
 
   /** Sends an answer if one is due, and returns when the next is. */
   long answer(long nowMs) {
-    if (hasMoved) {
-      answerAtMs = Math.min(answerAtMs, nowMs + SILENCE_WAIT_MS);
-      if (nowMs >= answerAtMs
-          || matches.size() + gaps.size() > 0
-          || Arrays.stream(through).allMatch(epoch -> epoch > told.least())) {
-        send(Cursor.NO_MARK, 0);
-      }
+    long dueMs = schedule.dueMs(matches.size() + gaps.size() > 0, nowMs);
+    if (dueMs > nowMs) {
+      return dueMs;
     }
-    return answerAtMs;
+    send(Cursor.NO_MARK, 0);
+    schedule.rest(nowMs);
+    return schedule.dueMs(/* hasFacts= */ false, nowMs);
   }
 
   void addBatch(Stored batch) {
     stored.add(batch);
   }
 
-  /** Keeps a busy key's past from filling the heap. One instance's is never divided. */
-  void limitSearches() {
+  /**
+   * Keeps a busy key's past from filling the heap. One instance's is never divided. Returns whether
+   * it had to.
+   */
+  boolean limitSearches() {
     if (searches.stream().mapToLong(PastSearch::found).sum() > (long) MOST_PIECES_SEARCHED * piece
         && searches.getFirst().first().next().isBefore(searches.getLast().end())) {
       rowsAtOnce = Math.ceilDiv(rowsSearched(), 4);
       putSearchesBack();
+      return true;
     }
+    return false;
   }
 
   private void putSearchesBack() {
@@ -266,7 +294,8 @@ final class Feed {
   void include(long nowMs) {
 
     searches.forEach(search -> search.advance(nowMs));
-    List<Integer> absent = searches.isEmpty() ? List.of() : searches.getFirst().absent(nowMs);
+    List<Integer> absent =
+        searches.isEmpty() ? List.of() : searches.getFirst().absent(nowMs, this::through);
     for (int member : absent) {
       leftOut.put(member, searches.getFirst().first());
       tell(new Lasting.LeftOut(member));
@@ -277,28 +306,56 @@ final class Feed {
     while (hasCredit()) {
       if (!searches.isEmpty()
           && searches.getFirst().advance(nowMs)
-          && Frontier.of(nodes, through).covers(searches.getFirst().upTo(), nodes)) {
+          && searches.getFirst().isReachedBy(this::through)) {
         PastSearch search = searches.remove();
         search.forEach(this::add);
         gaps.addAll(search.gaps());
         search.cancel();
         end = search.end();
         send(search.mark(), search.size());
+        offerToTakePrefixes();
         long fitting =
             (long) search.size() * MOST_PIECES_SEARCHED * piece / (2 * search.found() + 1);
         rowsAtOnce = Math.clamp(Math.min(2L * rowsAtOnce, fitting), 1, Integer.MAX_VALUE);
-      } else if (!stored.isEmpty() && rowsSearched() < Math.min(rowsAtOnce, MOST_ROWS_SEARCHED)) {
-        searches.add(
-            new PastSearch(
-                context,
-                takeRowsToSearch(),
-                nodes,
-                Frontier.of(nodes, lookedUp),
-                leftOut.keySet()));
+      } else if (!stored.isEmpty()
+          && !needsWholeKeys
+          && rowsSearched() < Math.min(rowsAtOnce, MOST_ROWS_SEARCHED)) {
+        beginSearch(takeRowsToSearch());
       } else {
         return;
       }
     }
+  }
+
+  private void beginSearch(Stored rows) {
+    Frontier upTo = Frontier.of(nodes, lookedUp);
+    SoughtKeys sought =
+        recentKeys == null
+            ? SoughtKeys.atANode(rows, context.durability())
+            : SoughtKeys.atAShare(rows, recentKeys, membersIn(), upTo);
+    if (sought == null) {
+      needsWholeKeys = true;
+      tell(new Lasting.NeedsWholeKeys());
+    } else {
+      searches.add(new PastSearch(context, rows, sought, nodes, upTo, leftOut.keySet()));
+    }
+  }
+
+  private void offerToTakePrefixes() {
+    long first = recentKeys == null ? 0 : recentKeys.firstPromised(membersIn());
+    if (first != firstOfPrefixes) {
+      firstOfPrefixes = first;
+      tell(new Lasting.TakesPrefixes(first));
+    }
+  }
+
+  private List<Integer> membersIn() {
+    return Arrays.stream(nodes).boxed().filter(node -> !leftOut.containsKey(node)).toList();
+  }
+
+  /** The rows stay until their next matches, or the ends of their windows. */
+  void noteMistake() {
+    satisfied.clear();
   }
 
   /** Gives the keys of the rows that the owner will never need again. */
@@ -338,15 +395,18 @@ final class Feed {
   }
 
   private void send(long mark, int included) {
-    told = Frontier.of(nodes, through);
+    // An owner reviews its instances once for a gap, so the cursor must cover that.
+    Frontier told = schedule.tell(/* isExact= */ !gaps.isEmpty());
     var answers = new Answers(matches, List.copyOf(gaps), Coverage.of(told.most()));
-    tell(new Lasting.News(mark, included, told, answers, List.copyOf(tags)));
+    tell(
+        new Lasting.News(
+            mark, included, told, answers, List.copyOf(tags), new LongArrayList(witnesses)));
     untakenWeight += 1 + weight.rows();
-    hasMoved = false;
-    answerAtMs = Long.MAX_VALUE;
+
     matches = new Matches();
     weight = new Weight();
     tags.clear();
+    witnesses.clear();
     gaps.clear();
   }
 }

@@ -21,6 +21,9 @@ final class Forerunners {
   /** Further steps wait for their cursors. */
   private static final int MOST = 1 << 16;
 
+  /** Each takes about a quarter of this, so together they add a quarter to the room at most. */
+  private static final int ROOM_BYTES_FOR_ONE = 1024;
+
   private static final class Forerunner {
     final AskedRows.Row row;
     long due;
@@ -47,7 +50,9 @@ final class Forerunners {
   void add(StoredInstance row, StoredInstance.Step step) {
     Lookup lookup = step.lookup();
     List<Integer> place = row.nodesOf(lookup, context.node());
-    if (place.isEmpty() || bySteps.size() >= MOST) {
+    if (place.isEmpty()
+        || bySteps.size()
+            >= Math.min(MOST, context.instanceBytes().getAsLong() / ROOM_BYTES_FOR_ONE)) {
       return;
     }
     var forerunner =
@@ -62,12 +67,13 @@ final class Forerunners {
                     row.argumentsOf(lookup, context.node()),
                     row.from(lookup),
                     row.to(lookup)));
+    InstanceId instance = step.instance(); // To hold the whole step would take a third more heap.
     forerunner.row.onAnswer(
         () -> {
           // A hub's match may come before the answer that covers it.
           if (forerunner.facts() != (place.size() == 1 ? forerunner.judgedWith : 0)
               || forerunner.row.through().most() >= forerunner.due) {
-            woken.add(step.instance());
+            woken.add(instance);
           }
         });
     bySteps.put(row.id, forerunner);

@@ -40,6 +40,11 @@ final class Keeper {
   /** The feeds that may lack a stream of some member. */
   private final Set<Feed> waiting = new LinkedHashSet<>();
 
+  /** For each feed, the number of parts that its owner has been asked for. */
+  private final Map<Feed, Integer> partsTold = new LinkedHashMap<>();
+
+  private final RecentKeys recentKeys;
+  private final ShareLoad load;
   private long unaskedSinceMs = Long.MAX_VALUE;
 
   Keeper(
@@ -51,15 +56,27 @@ final class Keeper {
     this.table = table;
     this.questions = questions;
     this.share = share;
+    recentKeys = new RecentKeys(context.durability());
+    load = new ShareLoad(share, context.durability());
     share.members().forEach(member -> streams.put(member, new ArrayList<>(1)));
+  }
+
+  RecentKeys recentKeys() {
+    return recentKeys;
+  }
+
+  ShareLoad load() {
+    return load;
   }
 
   void add(Feed feed) {
     waiting.add(feed);
+    partsTold.put(feed, share.parts());
   }
 
   void remove(Feed feed) {
     waiting.remove(feed);
+    partsTold.remove(feed);
     streams.values().forEach(all -> all.forEach(stream -> stream.feeds().remove(feed.account())));
   }
 
@@ -90,7 +107,17 @@ final class Keeper {
         done = lookUp(next.getValue(), budget);
       }
     }
+    if (load.wantedParts() > share.parts()) {
+      partsTold.replaceAll(this::askToDivide);
+    }
     return work;
+  }
+
+  private int askToDivide(Feed feed, int told) {
+    if (told < load.wantedParts()) {
+      feed.tell(new Lasting.Divide(load.wantedParts()));
+    }
+    return load.wantedParts();
   }
 
   /**
@@ -110,7 +137,9 @@ final class Keeper {
 
   private void join(Feed feed, int member, List<MemberStream> all) {
     if (all.stream().noneMatch(stream -> stream.feeds().containsKey(feed.account()))) {
-      all.add(new MemberStream(context, table, questions, share, member, feed.through(member)));
+      all.add(
+          new MemberStream(
+              context, table, questions, share, recentKeys, load, member, feed.through(member)));
       all.getLast().feeds().put(feed.account(), feed);
     }
   }

@@ -5,8 +5,8 @@ import java.util.Map;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.protocol.Lasting;
-import obligo.protocol.Obligations;
 import obligo.protocol.Question;
+import org.jspecify.annotations.Nullable;
 
 /** The shares that one node keeps, with an {@link Account} for each owner of each. */
 final class Keepers {
@@ -71,9 +71,14 @@ final class Keepers {
     return byShare.computeIfAbsent(share, _ -> new Keeper(context, table, questions, share));
   }
 
+  @Nullable RecentKeys recentKeysOf(Lasting.@Nullable Share share) {
+    return share == null ? null : of(share).recentKeys();
+  }
+
   /** Notes what a batch of such a feed asks, as it is stored. */
-  void note(Feed feed, Obligations batch) {
-    for (Question question : batch.questions()) {
+  void note(Feed feed, Lasting.Keep batch) {
+    of(feed).load().count(batch);
+    for (Question question : batch.obligations().questions()) {
       int number = questions.numberOf(question);
       var _ = subjects.numberOf(new Subject(shareOf(feed), number));
       of(feed).follow(questions.query(number));

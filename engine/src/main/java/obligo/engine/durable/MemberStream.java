@@ -32,12 +32,15 @@ final class MemberStream {
   private record Key(long high, int low) {}
 
   @SuppressWarnings("ArrayRecordComponent") // Checks are never compared.
-  private record Check(StoredObligation obligation, byte[] key, AskedRows.Row asked) {}
+  private record Check(
+      StoredObligation obligation, byte[] key, long witness, AskedRows.Row asked) {}
 
   private final DurableContext context;
   private final ObligationTable table;
   private final StoredQuestions questions;
   private final Lasting.Share share;
+  private final RecentKeys recentKeys;
+  private final ShareLoad load;
   private final int member;
   private final Map<Integer, Feed> feeds = new TreeMap<>();
   private final Map<QueryName, Tap> taps = new LinkedHashMap<>();
@@ -59,12 +62,16 @@ final class MemberStream {
       ObligationTable table,
       StoredQuestions questions,
       Lasting.Share share,
+      RecentKeys recentKeys,
+      ShareLoad load,
       int member,
       long through) {
     this.context = context;
     this.table = table;
     this.questions = questions;
     this.share = share;
+    this.recentKeys = recentKeys;
+    this.load = load;
     this.member = member;
     lookedUp = through;
     delivered = through;
@@ -130,17 +137,30 @@ final class MemberStream {
     for (Tap tap : taps.values()) {
       Answers fed = requireNonNull(tap.after(delivered));
       work += fed.matches().size() / DurableSettler.EVENTS_A_UNIT;
-      switch (tap.query()) {
-        case Query.Events events -> visit(events, fed.matches());
-        case Query.States state -> visit(state, fed.matches());
-      }
       for (Gap gap : fed.gaps()) {
         if (gap.to() > delivered && gap.from() <= last) {
           gaps.add(new Gap(member, Math.max(gap.from(), delivered + 1), Math.min(gap.to(), last)));
         }
       }
+      switch (tap.query()) {
+        case Query.Events events -> {
+          remember(events.index().name(), fed.matches());
+          visit(events.index().name(), fed.matches());
+        }
+        case Query.States state -> visit(state, fed.matches());
+      }
     }
     return work;
+  }
+
+  private void remember(QueryName index, Matches keys) {
+    if (recentKeys.extend(index, member, delivered + 1, lookedUp)) {
+      gaps.forEach(recentKeys::add);
+      for (int at : inTheStretch(keys)) {
+        recentKeys.add(index, keys.keyHigh(at), keys.keyLow(at), keys.epoch(at));
+        load.countKey(keys.epoch(at));
+      }
+    }
   }
 
   private int[] inTheStretch(Matches keys) {
@@ -157,22 +177,22 @@ final class MemberStream {
       ObligationTable.KeyVisitor visitor =
           (key, row, _, _) -> {
             if (epoch <= row.to()) {
-              offer(row, key, epoch, value);
+              offer(row, key, Matches.NO_WITNESS, epoch, value);
             }
           };
       if (isReset) {
         table.visitAll(state, visits, visitor);
       } else {
-        table.visit(state, keys.keyHigh(at), keys.keyLow(at), 1, visits, visitor);
+        table.visit(state, keys.keyHigh(at), keys.keyLow(at), visits, visitor);
       }
     }
   }
 
   /** Each row is visited once, and is given its matches in order. */
-  private void visit(Query.Events subject, Matches keys) {
+  private void visit(QueryName subject, Matches keys) {
     Map<Key, NavigableMap<Long, Long>> countsByKey = new LinkedHashMap<>();
     for (int at : inTheStretch(keys)) {
-      if (table.mayHave(subject, keys.keyHigh(at))) {
+      if (table.mayMatch(subject, keys.keyHigh(at))) {
         countsByKey
             .computeIfAbsent(new Key(keys.keyHigh(at), keys.keyLow(at)), _ -> new TreeMap<>())
             .merge(keys.epoch(at), keys.value(at), Long::sum);
@@ -180,20 +200,25 @@ final class MemberStream {
     }
     countsByKey.forEach(
         (digest, counts) ->
-            table.visit(
+            table.visitMatches(
                 subject,
                 digest.high,
                 digest.low,
                 counts.size(),
                 visits,
-                (key, row, _, _) ->
-                    match(row, key, digest, counts.subMap(row.from(), true, row.to(), true))));
+                (key, row, witness) ->
+                    match(
+                        row,
+                        key,
+                        witness,
+                        digest,
+                        counts.subMap(row.from(), true, row.to(), true))));
   }
 
   private void match(
-      StoredObligation row, byte[] key, Key digest, NavigableMap<Long, Long> counts) {
+      StoredObligation row, byte[] key, long witness, Key digest, NavigableMap<Long, Long> counts) {
     if (!EventFiler.readsEvents((Query.Events) questions.query(row.question()))) {
-      counts.forEach((epoch, count) -> offer(row, key, epoch, count));
+      counts.forEach((epoch, count) -> offer(row, key, witness, epoch, count));
     } else if (!counts.isEmpty() && feeds.containsKey(row.owner())) {
       AskedRows.Row asked =
           checked.add(
@@ -203,15 +228,16 @@ final class MemberStream {
               table.argumentsOf(row),
               Math.max(row.from(), delivered + 1),
               Math.min(row.to(), lookedUp));
-      checks.add(new Check(row, key, asked));
+      checks.add(new Check(row, key, witness, asked));
       counts.values().forEach(count -> mostMatchesOfChecks += count);
     }
   }
 
-  private void offer(StoredObligation row, byte[] key, long epoch, long value) {
+  private void offer(StoredObligation row, byte[] key, long witness, long epoch, long value) {
     offer(
         row,
-        new Feed.Found(row.tag(), member, epoch, value, Values.NONE, questions.ifAny(row, key)));
+        new Feed.Found(
+            row.tag(), member, epoch, value, Values.NONE, witness, questions.ifAny(row, key)));
   }
 
   private void offer(StoredObligation row, Feed.Found found) {
@@ -229,6 +255,7 @@ final class MemberStream {
         Feed.Found.forEachIn(
             check.asked().matches(),
             row.tag(),
+            check.witness(),
             questions.ifAny(row, check.key()),
             found -> offer(row, found));
       }

@@ -5,9 +5,13 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import obligo.engine.store.Keys;
 import obligo.engine.store.Row;
 import obligo.engine.store.Table;
@@ -19,6 +23,7 @@ import obligo.planner.QueryName;
 import obligo.planner.Values;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Lasting.Tag;
+import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
 
 /** The lasting obligations of all owners at one node, and each owner's {@link Account}. */
@@ -28,10 +33,26 @@ final class ObligationTable {
 
   private static final int ROWS_A_SWEEP = 512;
 
-  /** Takes a row, with the positions of the events that have its key. */
+  private static final Comparator<Candidate> IN_THE_TABLES_ORDER =
+      Comparator.comparingLong(
+              (Candidate key) -> StoredObligation.digest(key.index(), key.high()) + Long.MIN_VALUE)
+          .thenComparingInt(Candidate::low)
+          .thenComparingLong(Candidate::high);
+
+  /**
+   * Takes a row, with the positions of the events of one key, and its witness if that is needed.
+   */
   interface Visitor {
-    void accept(byte[] key, StoredObligation obligation, IntList positions);
+    void accept(byte[] key, StoredObligation obligation, long witness, IntList positions);
   }
+
+  /** Takes a row that a key of events matches, with its witness if the row has only a prefix. */
+  interface MatchVisitor {
+    void accept(byte[] key, StoredObligation obligation, long witness);
+  }
+
+  /** A key of an index that some row may match. */
+  private record Candidate(QueryName index, long high, int low) {}
 
   /** Takes a row, with the digest of the key that it asks about. */
   interface KeyVisitor {
@@ -39,6 +60,7 @@ final class ObligationTable {
   }
 
   private final Tables tables;
+  private final Durability durability;
   private final StoredQuestions questions;
   private final KeyDigest digest;
   private final LargeArguments largeArguments;
@@ -48,10 +70,11 @@ final class ObligationTable {
   private long owedToTheSweep;
   private int tablesToSweep;
 
-  ObligationTable(Tables tables, StoredQuestions questions, KeyDigest digest) {
-    this.tables = tables;
+  ObligationTable(DurableContext context, StoredQuestions questions) {
+    tables = context.tables();
+    durability = context.durability();
     this.questions = questions;
-    this.digest = digest;
+    digest = context.newDigest();
     largeArguments = new LargeArguments(tables, digest);
     Progress.ACCOUNT.forEach(tables, (in, owner) -> accounts.put(owner, Account.read(in)));
   }
@@ -74,13 +97,16 @@ final class ObligationTable {
     return query instanceof Query.Events events ? events.index().name() : query.name();
   }
 
-  /** The key of each row of a batch. */
-  private byte[][] keys(int owner, Obligations batch, List<Tag> tags) {
+  /** The key of each row of a batch. Some are stored under their prefixes. */
+  private byte[][] keys(int owner, Obligations batch, List<Tag> tags, IntPredicate isPrefix) {
     int[] numbers = numbersOf(batch);
     byte[][] keys = new byte[batch.size()][];
     for (int row = 0; row < keys.length; row++) {
       QueryName asked = subjectOf(questions.query(numbers[batch.question(row)]));
-      byte[] prefix = StoredObligation.prefix(asked, batch.keyHigh(row), batch.keyLow(row));
+      byte[] prefix =
+          isPrefix.test(row)
+              ? StoredObligation.prefix(asked, durability.prefixOf(batch.keyHigh(row)), 0)
+              : StoredObligation.prefix(asked, batch.keyHigh(row), batch.keyLow(row));
       keys[row] = StoredObligation.key(prefix, owner, tags.get(row));
     }
     return keys;
@@ -91,7 +117,7 @@ final class ObligationTable {
     Account account = account(owner).withBatch();
     setAccount(owner, account);
     int[] numbers = numbersOf(batch);
-    byte[][] keys = keys(owner, batch, tags);
+    byte[][] keys = keys(owner, batch, tags, row -> batch.prefixBits(row) > 0);
     for (int row = 0; row < keys.length; row++) {
       Table table = tableOf(numbers[batch.question(row)]);
       Values arguments = batch.arguments(row);
@@ -116,9 +142,15 @@ final class ObligationTable {
 
   void release(int owner, Obligations batch, List<Tag> tags) {
     int[] numbers = numbersOf(batch);
-    byte[][] keys = keys(owner, batch, tags);
+    byte[][] keys = keys(owner, batch, tags, _ -> false);
+    byte[][] ofPrefixes = keys(owner, batch, tags, _ -> true);
     for (int row = 0; row < keys.length; row++) {
-      delete(tableOf(numbers[batch.question(row)]), keys[row]);
+      Query query = questions.query(numbers[batch.question(row)]);
+      delete(tableOf(query), keys[row]);
+      if (query instanceof Query.Events
+          && mayHave(subjectOf(query), durability.prefixOf(batch.keyHigh(row)))) {
+        delete(ofPrefixes[row]);
+      }
     }
   }
 
@@ -138,54 +170,106 @@ final class ObligationTable {
 
   /** Begins a visit of the rows that have the key of any of these events. */
   Visits join(List<Event> events, Visitor visitor) {
-    NavigableMap<byte[], IntList> candidates = new TreeMap<>(Keys.ORDER);
+    NavigableMap<Candidate, IntList> candidates = new TreeMap<>(IN_THE_TABLES_ORDER);
     for (int position = 0; position < events.size(); position++) {
       Event event = events.get(position);
       for (Index index : questions.indexesOf(event.type())) {
         if (index.key(event, digest)) {
           digest.finish();
-          if (tables.mayHave(
-              Table.OBLIGATIONS, StoredObligation.digest(index.name(), digest.high()))) {
-            byte[] prefix = StoredObligation.prefix(index.name(), digest.high(), digest.low());
-            candidates.computeIfAbsent(prefix, _ -> new IntArrayList(1)).add(position);
+          if (mayMatch(index.name(), digest.high())) {
+            var key = new Candidate(index.name(), digest.high(), (int) digest.low());
+            candidates.computeIfAbsent(key, _ -> new IntArrayList(1)).add(position);
           }
         }
       }
     }
     var visits = new Visits();
     candidates.forEach(
-        (prefix, positions) ->
-            visits.add(
-                rangeOf(Table.OBLIGATIONS, prefix),
-                prefix,
+        (fed, positions) ->
+            visitMatches(
+                fed.index(),
+                fed.high(),
+                fed.low(),
                 positions.size(),
-                row -> {
-                  StoredObligation obligation = StoredObligation.of(row);
-                  if (!isDead(obligation)) {
-                    visitor.accept(row.key(), obligation, positions);
-                  }
-                }));
+                visits,
+                (key, row, witness) -> visitor.accept(key, row, witness, positions)));
     return visits;
+  }
+
+  /** False only if no row has this key of an index, or its prefix. */
+  boolean mayMatch(QueryName index, long keyHigh) {
+    return mayHave(index, keyHigh) || mayHave(index, durability.prefixOf(keyHigh));
+  }
+
+  private boolean mayHave(QueryName index, long keyHigh) {
+    return tables.mayHave(Table.OBLIGATIONS, StoredObligation.digest(index, keyHigh));
+  }
+
+  /**
+   * Adds a visit of the living rows that have a key of so many events, or its prefix. An obligation
+   * that two sessions have asked may be stored in both ways, and is visited once.
+   */
+  void visitMatches(
+      QueryName index, long keyHigh, int keyLow, int events, Visits visits, MatchVisitor visitor) {
+    byte[] whole = StoredObligation.prefix(index, keyHigh, keyLow);
+    byte[] cut = StoredObligation.prefix(index, durability.prefixOf(keyHigh), 0);
+    boolean hasWhole = mayHave(index, keyHigh) && !Arrays.equals(whole, cut);
+    if (hasWhole) {
+      visitLiving(
+          index, whole, events, visits, (key, row) -> visitor.accept(key, row, Matches.NO_WITNESS));
+    }
+    if (mayHave(index, durability.prefixOf(keyHigh))) {
+      visitLiving(
+          index,
+          cut,
+          events,
+          visits,
+          (key, row) -> {
+            if (!hasWhole || !isAlive(StoredObligation.key(whole, row.owner(), row.tag()))) {
+              visitor.accept(key, row, Matches.witnessOf(keyHigh, keyLow));
+            }
+          });
+    }
+  }
+
+  private void visitLiving(
+      QueryName index,
+      byte[] prefix,
+      int events,
+      Visits visits,
+      BiConsumer<byte[], StoredObligation> visitor) {
+    visits.add(
+        rangeOf(Table.OBLIGATIONS, prefix),
+        prefix,
+        events,
+        row -> {
+          StoredObligation obligation = StoredObligation.of(row);
+          if (isAbout(index, obligation)) {
+            visitor.accept(row.key(), obligation);
+          }
+        });
+  }
+
+  private boolean isAlive(byte[] key) {
+    byte[] value = tables.get(Table.OBLIGATIONS, key);
+    return value != null && !isDead(StoredObligation.of(new Row(key, value)));
+  }
+
+  private boolean isAbout(QueryName subject, StoredObligation obligation) {
+    return !isDead(obligation) && subjectOf(questions.query(obligation.question())).equals(subject);
   }
 
   private Visits.Range rangeOf(Table table, byte[] prefix) {
     return (from, limit) -> tables.scan(table, from, Keys.endOf(prefix), limit);
   }
 
-  /** False only if no row is about this key of a query's subject. */
-  boolean mayHave(Query query, long keyHigh) {
-    return tables.mayHave(tableOf(query), StoredObligation.digest(subjectOf(query), keyHigh));
-  }
-
-  /**
-   * Adds a visit of the living rows about one key of a query's subject, which has so many events.
-   */
-  void visit(Query query, long keyHigh, int keyLow, int events, Visits visits, KeyVisitor visitor) {
-    Table table = tableOf(query);
-    QueryName subject = subjectOf(query);
-    if (mayHave(query, keyHigh)) {
+  /** Adds a visit of the living rows about one key of a state. */
+  void visit(Query.States state, long keyHigh, int keyLow, Visits visits, KeyVisitor visitor) {
+    QueryName subject = state.name();
+    if (tables.mayHave(Table.STATE_OBLIGATIONS, StoredObligation.digest(subject, keyHigh))) {
       byte[] prefix = StoredObligation.prefix(subject, keyHigh, keyLow);
-      visits.add(rangeOf(table, prefix), prefix, events, row -> visit(subject, row, visitor));
+      visits.add(
+          rangeOf(Table.STATE_OBLIGATIONS, prefix), prefix, 1, row -> visit(subject, row, visitor));
     }
   }
 
@@ -208,7 +292,7 @@ final class ObligationTable {
 
   private void visit(QueryName subject, Row row, KeyVisitor visitor) {
     StoredObligation obligation = StoredObligation.of(row);
-    if (!isDead(obligation) && subjectOf(questions.query(obligation.question())).equals(subject)) {
+    if (isAbout(subject, obligation)) {
       // A digest is mixed with a name in a way that undoes itself.
       var stored = ByteBuffer.wrap(row.key());
       var key =

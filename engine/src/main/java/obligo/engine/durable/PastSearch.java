@@ -1,16 +1,17 @@
 package obligo.engine.durable;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import obligo.model.Epochs;
+import obligo.planner.Query;
 import obligo.planner.Values;
 import obligo.protocol.Frontier;
 import obligo.protocol.Gap;
@@ -33,6 +34,7 @@ final class PastSearch {
 
   private final DurableContext context;
   private final Feed.Stored stored;
+  private final SoughtKeys sought;
   private final int[] nodes;
   private final Frontier upTo;
   private final Set<Integer> leftOut;
@@ -45,12 +47,14 @@ final class PastSearch {
   PastSearch(
       DurableContext context,
       Feed.Stored stored,
+      SoughtKeys sought,
       int[] nodes,
       Frontier upTo,
       Set<Integer> leftOut) {
     this.leftOut = leftOut;
     this.context = context;
     this.stored = stored;
+    this.sought = sought;
     this.nodes = nodes;
     this.upTo = upTo;
     ofAll =
@@ -86,9 +90,13 @@ final class PastSearch {
     return stored.instanceAt(stored.end() - 1).next();
   }
 
-  /** The feed must have come so far before it includes the batch. */
-  Frontier upTo() {
-    return upTo;
+  /** Whether a feed that has all matches through these epochs may include the batch. */
+  boolean isReachedBy(IntToLongFunction through) {
+    return Arrays.stream(nodes).allMatch(node -> isReachedAt(node, through));
+  }
+
+  private boolean isReachedAt(int node, IntToLongFunction through) {
+    return leftOut.contains(node) || through.applyAsLong(node) >= upTo.at(node);
   }
 
   /** Asks whom it must, and returns whether all have answered. */
@@ -102,13 +110,20 @@ final class PastSearch {
     return Arrays.stream(nodes).allMatch(this::isAnsweredBy);
   }
 
-  /** An owner that has had answers about a member could not tell them from later repeats. */
-  List<Integer> absent(long nowMs) {
+  /**
+   * A member is absent too if it has fed keys, and does not answer the feed's questions about them.
+   * None is left out of a batch that is repeated: an owner that has had answers about a member
+   * could not tell them from later repeats.
+   */
+  List<Integer> absent(long nowMs, IntToLongFunction through) {
     return nodes.length == 1
             || stored.batch().isRepeated()
             || nowMs - PATIENCE_WITH_MEMBERS_MS < patientUntilMs
         ? List.of()
-        : Arrays.stream(nodes).filter(node -> !isAnsweredBy(node)).boxed().toList();
+        : Arrays.stream(nodes)
+            .filter(node -> !isAnsweredBy(node) || !isReachedAt(node, through))
+            .boxed()
+            .toList();
   }
 
   InstanceId first() {
@@ -146,10 +161,12 @@ final class PastSearch {
   void forEach(Consumer<Feed.Found> taker) {
     // A state is off unless an answer says otherwise, but the owner may know better.
     for (int row = stored.first(); row < stored.end() && stored.batch().isRepeated(); row++) {
-      for (int node : stored.isAboutAState().test(row) ? nodes : new int[0]) {
+      for (int node : stored.queryAt(row) instanceof Query.States ? nodes : new int[0]) {
         if (from(row) <= upTo.at(node)) {
           Tag tag = stored.batch().tags().get(row);
-          taker.accept(new Feed.Found(tag, node, from(row), Matches.OFF, Values.NONE, null));
+          taker.accept(
+              new Feed.Found(
+                  tag, node, from(row), Matches.OFF, Values.NONE, Matches.NO_WITNESS, null));
         }
       }
     }
@@ -167,7 +184,8 @@ final class PastSearch {
   }
 
   List<Gap> gaps() {
-    return legs().flatMap(leg -> leg.asked.gaps().stream()).toList();
+    return Stream.concat(sought.gaps().stream(), legs().flatMap(leg -> leg.asked.gaps().stream()))
+        .toList();
   }
 
   void cancel() {
@@ -177,25 +195,27 @@ final class PastSearch {
   /** A row about a state needs the value as of now, since it will hear only of changes. */
   private long from(int row) {
     long from = stored.batch().obligations().from(row);
-    return stored.isAboutAState().test(row) ? Math.clamp(upTo.least(), 0, from) : from;
+    return stored.queryAt(row) instanceof Query.States ? Math.clamp(upTo.least(), 0, from) : from;
   }
 
   /** The batch's rows, as one place is asked them. */
   private final class Leg {
     private final AskedRows asked;
-    private final Int2ObjectMap<AskedRows.Row> rows = new Int2ObjectLinkedOpenHashMap<>();
+    private final Map<SoughtKeys.Key, AskedRows.Row> rows = new LinkedHashMap<>();
 
     Leg(int[] place, long last) {
       asked = new AskedRows(context, place);
       Obligations batch = stored.batch().obligations();
-      for (int row = stored.first(); row < stored.end(); row++) {
+      for (SoughtKeys.Key key : sought.keys()) {
+        int row = key.row();
         if (from(row) <= last) {
           rows.put(
-              row,
+              key,
               asked.add(
                   batch.questions().get(batch.question(row)),
-                  batch.keyHigh(row),
-                  batch.keyLow(row),
+                  key.high(),
+                  key.low(),
+                  key.prefixBits(),
                   batch.arguments(row),
                   from(row),
                   Math.min(batch.to(row), last)));
@@ -206,11 +226,13 @@ final class PastSearch {
 
     void forEach(Consumer<Feed.Found> taker) {
       rows.forEach(
-          (row, answered) -> {
+          (key, answered) -> {
+            int row = key.row();
             boolean needsOne = stored.batch().obligations().needsAny(row);
             Feed.Found.forEachIn(
                 answered.matches(),
                 stored.batch().tags().get(row),
+                key.witness(),
                 needsOne ? stored.keys().get(row) : null,
                 taker);
           });

@@ -50,6 +50,9 @@ enum Progress {
   EVENT('e'),
   /** The {@link Names} of the shares that this owner asks about. */
   SHARE('k'),
+
+  /** From version 6: the changes of its {@link Divisions}. */
+  DIVISION('d'),
   /** Those of the owners and shares that its {@link Keepers} have accounts for. */
   CLIENT('o'),
   /** Those of the questions that they have been asked, each with its share. */

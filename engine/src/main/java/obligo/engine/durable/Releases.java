@@ -64,6 +64,10 @@ final class Releases {
     return key.toByteArray();
   }
 
+  boolean isEmpty() {
+    return tables.scan(Table.RELEASES, prefix, Keys.endOf(prefix), 1).isEmpty();
+  }
+
   /** Comes just before a cut. */
   void write() {
     if (awaitsSaving) {

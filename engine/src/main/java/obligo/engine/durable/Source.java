@@ -22,6 +22,10 @@ record Source(int number, Lasting.@Nullable Share share) {
     return share == null ? new int[] {number} : share.nodes();
   }
 
+  boolean isSecondKeeper() {
+    return share != null && share.copy() > 0;
+  }
+
   Lasting label(Lasting frame) {
     return share == null ? frame : new Lasting.OfShare(number - FIRST_SHARE, frame);
   }

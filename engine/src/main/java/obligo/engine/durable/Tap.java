@@ -17,6 +17,7 @@ final class Tap implements Peers.Listener {
 
   private final Peers peers;
   private final int member;
+  private final boolean isOfTheSecondKeeper;
   private final obligo.protocol.Feed feed;
   private final Deque<Answers> answers = new ArrayDeque<>();
   private Peers.@Nullable Inquiry inquiry;
@@ -25,7 +26,8 @@ final class Tap implements Peers.Listener {
   Tap(Peers peers, int member, Lasting.Share share, Query query) {
     this.peers = peers;
     this.member = member;
-    feed = new obligo.protocol.Feed(List.of(query), share.part(), Lasting.Share.PARTS);
+    isOfTheSecondKeeper = share.copy() > 0;
+    feed = new obligo.protocol.Feed(List.of(query), share.part(), share.parts());
   }
 
   Query query() {
@@ -42,6 +44,9 @@ final class Tap implements Peers.Listener {
       long from = query() instanceof Query.States ? Math.max(0, epoch) : epoch + 1;
       Obligations batch = feed.toBatch(new int[] {member}, from);
       batch.setUrgent();
+      if (isOfTheSecondKeeper) {
+        batch.setSpare();
+      }
       inquiry = peers.ask(member, batch, this);
     }
     return answers.peek();

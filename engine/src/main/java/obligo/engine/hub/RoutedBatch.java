@@ -18,7 +18,7 @@ final class RoutedBatch {
   /** With its arguments and its watch. */
   static final int ROW_BYTES = 160;
 
-  private static final int EMPTY_BYTES = 800;
+  static final int EMPTY_BYTES = 800;
 
   /** The heap that it is counted for, until it ends. */
   long bytes;

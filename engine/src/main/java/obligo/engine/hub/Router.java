@@ -86,7 +86,10 @@ public final class Router implements Answerer {
   /** A hub's answers do not outlive its session, so nothing has been answered before. */
   @Override
   public void accept(Obligations batch, long answeredThrough, Reply reply) {
-    long held = agenda.batchBytes() + arrivedRows * RoutedBatch.ROW_BYTES;
+    long held =
+        agenda.batchBytes()
+            + arrivedRows * RoutedBatch.ROW_BYTES
+            + (long) arrivals.size() * RoutedBatch.EMPTY_BYTES;
     boolean isFull = held > limits.batchBytes() / (Agenda.Era.of(batch).lastsLong() ? 2 : 1);
     if (isFull && reply.handBack(() -> Answers.silence(Coverage.NOTHING))) {
       return;

@@ -17,6 +17,7 @@ import obligo.protocol.Answerer;
 import obligo.protocol.Answers;
 import obligo.protocol.Channel;
 import obligo.protocol.Coverage;
+import obligo.protocol.Feed;
 import obligo.protocol.Fingerprints;
 import obligo.protocol.Frame;
 import obligo.protocol.KeyDigest;
@@ -80,6 +81,11 @@ public final class Sessions implements Peers {
 
   /** Silence starts no further step, so even an urgent batch is told it only every third epoch. */
   private static final int URGENT_SILENCE_MS = 220;
+
+  private static final int URGENT_SILENCE_EPOCHS = 3;
+
+  /** The answer to a {@linkplain Obligations#isSpare spare} batch waits so long for more. */
+  private static final int SPARE_ANSWER_MS = 420;
 
   /** More than this is a backlog, which gains nothing by waiting for company. */
   private static final int MOST_DEFERRED_ROWS = 50_000;
@@ -351,6 +357,13 @@ public final class Sessions implements Peers {
   }
 
   @Override
+  public boolean hasHandedBack(long epochs) {
+    return handedBack.stream()
+        .map(each -> each.batch.obligations)
+        .anyMatch(batch -> batch.lastEpoch() - turns.present() >= epochs);
+  }
+
+  @Override
   public boolean isMoreComing() {
     return holding.stream().anyMatch(peer -> nowMs - with(peer).heardAtMs < SPELLING_MS);
   }
@@ -406,7 +419,11 @@ public final class Sessions implements Peers {
             && answers.matches().size() == 0
             && answers.gaps().isEmpty()
             && !batch.hasSentAhead();
-    int waitMs = isAwaited ? 0 : mayRest ? URGENT_SILENCE_MS : batch.waitMs;
+    // All members speak in the same epochs, so their keeper has one news for its owners.
+    boolean isInTurn =
+        Feed.isFeed(batch.obligations) && answers.coverage().through() % URGENT_SILENCE_EPOCHS == 0;
+    int usualMs = isAwaited ? 0 : mayRest && !isInTurn ? URGENT_SILENCE_MS : batch.waitMs;
+    int waitMs = batch.obligations.isSpare() && told != null ? SPARE_ANSWER_MS : usualMs;
     if (session.peer == self) {
       toSelf.add(new Frame.Answer(batch.id, answers));
     } else {

@@ -2,6 +2,8 @@ package obligo.engine.durable;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import obligo.engine.store.Changes;
 import obligo.engine.store.Table;
@@ -13,6 +15,7 @@ import obligo.protocol.Frontier;
 import obligo.protocol.Gap;
 import obligo.protocol.InstanceId;
 import obligo.protocol.Lasting.Cursor;
+import obligo.protocol.Lasting.Share;
 import org.junit.jupiter.api.Test;
 
 /** The rows that depend on timing. {@code DurablePathTest} pins the others. */
@@ -39,6 +42,29 @@ class GoldenProgressTest {
     assertThat(Heard.read(in, new int[] {0}).cursor()).isEqualTo(cursor);
     assertThat(Account.read(in)).isEqualTo(account);
     assertThat(FiledIndex.read(in, 0).unknown.in(0, 400)).isEqualTo(Map.of(0L, 17L));
+  }
+
+  @Test
+  void aShareOfEightPartsIsReadAsLevel7WroteIt() {
+    var share = Share.read(new ByteReader(new byte[] {3, 0, 1, 4, 5, 1}));
+
+    assertThat(share).isEqualTo(new Share(List.of(0, 1, 4), 5, 8, 1));
+  }
+
+  @Test
+  void sharesOfEveryDivisionAreWrittenAndReadAsTheyWere() {
+    List<Share> shares = new ArrayList<>();
+    for (int parts = 1; parts <= Share.MOST_PARTS; parts *= 2) {
+      for (int part = 0; part < parts; part++) {
+        shares.add(new Share(List.of(0, 1, 4), part, parts, part % Share.COPIES));
+      }
+    }
+    var out = new ByteWriter();
+    shares.forEach(share -> share.write(out));
+
+    GOLDEN.pin("shares", out.toByteArray());
+    var in = new ByteReader(out.toByteArray());
+    shares.forEach(share -> assertThat(Share.read(in)).isEqualTo(share));
   }
 
   @Test

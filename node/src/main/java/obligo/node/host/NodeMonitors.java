@@ -50,13 +50,7 @@ final class NodeMonitors {
   /** See {@link MonitorThread.Factory}. */
   Monitor start(long term, Inbox inbox, SavedEpochs journal) {
     boolean isReplicated = replica.group().seats().size() > 1;
-    var durability =
-        new Durability(
-            stores.apply(inbox),
-            isReplicated,
-            Durability.USUAL_AGE_EPOCHS,
-            Durability.USUAL_FEW_NODES,
-            Durability.USUAL_WEIGHT_OF_A_PIECE);
+    var durability = Durability.usual(stores.apply(inbox), isReplicated);
     var made =
         new NodeMonitor(
             replica.context(term, replica.cluster.rulebook()), journal, durability, wire);

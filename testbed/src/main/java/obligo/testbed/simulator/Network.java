@@ -36,6 +36,8 @@ final class Network implements Conditions {
   private final List<Fault.FarAway> farAway = new ArrayList<>();
   private final List<Violation> lateMatches = new ArrayList<>();
   private long durableAgeEpochs;
+  private int prefixBits = Durability.USUAL_PREFIX_BITS;
+  private int rowsOfAShare = Durability.USUAL_ROWS_OF_A_SHARE;
   private @Nullable CatchUpLimits catchUpLimits;
 
   Network(Sites sites, Weather weather, Budget budget, Capacity capacity, Dice dice) {
@@ -204,6 +206,23 @@ final class Network implements Conditions {
   @Override
   public int fewNodes() {
     return durableAgeEpochs() <= 2 ? (int) durableAgeEpochs() : Durability.USUAL_FEW_NODES;
+  }
+
+  /** Random keys are few, so no prefix would match falsely, and no share be divided. */
+  void varyTheStores(Dice own) {
+    prefixBits = own.oneOf(1, 3, Durability.USUAL_PREFIX_BITS);
+    rowsOfAShare =
+        own.oneOf(1, 4, 16, Durability.USUAL_ROWS_OF_A_SHARE, Durability.USUAL_ROWS_OF_A_SHARE);
+  }
+
+  @Override
+  public int prefixBits() {
+    return prefixBits;
+  }
+
+  @Override
+  public int rowsOfAShare() {
+    return rowsOfAShare;
   }
 
   /** Random traces are small, so they would never reach the usual limits. */

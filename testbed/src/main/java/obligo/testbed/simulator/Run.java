@@ -67,6 +67,7 @@ final class Run {
             setup.budget(),
             trouble.weather().skew().isNone() ? Capacity.UNLIMITED : METERED,
             new Dice(trouble.seed() + 2));
+    network.varyTheStores(new Dice(~trouble.seed()));
     this.cluster =
         new VirtualCluster(
             new VirtualCluster.Plan(

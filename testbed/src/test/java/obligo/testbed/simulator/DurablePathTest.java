@@ -42,6 +42,7 @@ import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.model.Verdict;
+import obligo.protocol.Lasting;
 import obligo.testbed.oracle.Instance;
 import obligo.testbed.oracle.Knowledge;
 import obligo.testbed.oracle.Oracle;
@@ -152,12 +153,16 @@ class DurablePathTest {
   private int ageEpochs = 3;
   private int fewNodes = Durability.USUAL_FEW_NODES;
   private int weightOfAPiece = Durability.USUAL_WEIGHT_OF_A_PIECE;
+  private int prefixBits = Durability.USUAL_PREFIX_BITS;
+  private int rowsOfAShare = Durability.USUAL_ROWS_OF_A_SHARE;
+  private int hubs = 1;
   private int epochMs = 100;
   private long storeMs;
   private boolean keepsJournals;
   private boolean hasLocalJournals;
   private long bytesBetweenNodes;
   private long bytesFromTheLog;
+  private BiPredicate<Address, Address> isLost = (_, _) -> false;
   private long term;
   private String rulesText = "";
 
@@ -284,9 +289,88 @@ class DurablePathTest {
     closeAndCompare(feedUnderFaults(rules, seed, seed % 3 == 0));
   }
 
+  /** Most matches are then false, and groups are divided while their rows are open. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void tinyPrefixesAndSharesAreRightThroughCrashesAndLostStores(int seed) {
+    prefixBits = 1 + seed % 3;
+    rowsOfAShare = List.of(2, 8, 1000).get(seed / 2 % 3);
+    fewNodes = seed % 4 == 0 ? NODES : 2;
+    String rules = List.of(LONG_RULES, GROUPS, STEPS, GROUPS).get(seed % 4);
+    closeAndCompare(feedUnderFaults(rules, seed, seed % 3 == 0));
+  }
+
+  @ParameterizedTest(name = "{0} members keep it all")
+  @ValueSource(ints = {2, NODES})
+  void aFalseMatchOfAPrefixDecidesNothingAndEndsNoObligation(int few) {
+    prefixBits = 1;
+    fewNodes = few;
+    VirtualCluster cluster =
+        start("rule r on h: hold at a expect eventually[0,9000] capture(id == h.id) at all", 0);
+    int holds = 40;
+    var unrelated = new Random(1);
+    for (int epoch = 0; epoch < 150; epoch++) {
+      List<Event> own =
+          events(HOLD, LongStream.of((long) epoch << 32).filter(id -> id >> 32 < holds));
+      save(cluster, 0, Batch.sealed(epoch, own));
+      save(cluster, 1, Batch.sealed(epoch, events(CAPTURE, unrelated.longs(2))));
+      save(cluster, 2, Batch.sealed(epoch, List.of()));
+      cluster.runFor(epochMs);
+    }
+    assertThat(log).isEmpty();
+
+    seal(cluster, 150, 1, events(CAPTURE, LongStream.range(0, holds).map(id -> id << 32)));
+    IntStream.range(151, 155).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+
+    assertThat(log.values()).hasSize(holds).allMatch(logged -> logged.verdict() == Verdict.MET);
+  }
+
+  @Test
+  void aBusyShareIsDividedAndItsFirstKeepersRestOnceTheirRowsHaveEnded() {
+    fewNodes = 2;
+    rowsOfAShare = 100;
+    VirtualCluster cluster =
+        start("rule r on h: hold at a expect eventually[0,60] capture(id == h.id) at all", 0);
+    for (int epoch = 0; epoch < 130; epoch++) {
+      seal(cluster, epoch, 0, events(HOLD, LongStream.range(100L * epoch, 100L * epoch + 100)));
+    }
+
+    assertThat(IntStream.range(0, NODES))
+        .allMatch(node -> cluster.stores().of(node).rows(Table.OBLIGATIONS) > 1_000);
+    String cursors = listRows(cluster, (table, key) -> table == Table.PROGRESS && key[0] == 'h');
+    assertThat(cursors.lines()).as("the cursors of four shares").hasSize(4 * Lasting.Share.COPIES);
+    assertOnTime(closeAndCheck(cluster));
+  }
+
+  /** Whichever member it is, it dies between feeding a key and being asked about that event. */
+  @ParameterizedTest(name = "member {0}")
+  @ValueSource(ints = {1, 2})
+  void aMemberThatOwesItsKeepersAnAnswerHoldsUpNoLaterInstance(int member) {
+    fewNodes = 2;
+    slownessMs = 1;
+    VirtualCluster cluster =
+        start(
+            "rule r on h: hold at a expect eventually[0,900] capture(id == h.id, amount >= h.amount) at all",
+            0);
+    seal(cluster, 0, 0, events(HOLD, 1));
+    IntStream.range(1, 30).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+    isLost = (_, to) -> to.participant() == member;
+    seal(cluster, 30, member, events(CAPTURE, 1));
+    IntStream.range(31, 37).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+    cluster.leader(member).orElseThrow().stop();
+    seal(cluster, 37, 0, events(HOLD, LongStream.of(7)));
+    IntStream.range(38, 120).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+
+    seal(cluster, 120, 0, events(CAPTURE, LongStream.of(7)));
+    IntStream.range(121, 135).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+
+    assertThat(log.keySet()).anyMatch(instance -> instance.epoch() == 37);
+  }
+
   @Test
   void onlyTwoMembersOfAGroupKeepAnObligation() {
     fewNodes = 2;
+    hubs = 5;
     VirtualCluster cluster =
         start("rule r on h: hold at a expect eventually[0,25920000] capture(id == h.id) at all", 0);
     seal(cluster, 0, 0, events(HOLD, 900));
@@ -894,7 +978,9 @@ class DurablePathTest {
             bytesBetweenNodes +=
                 from.participant() < NODES && to.participant() < NODES ? packet.length : 0;
             bytesFromTheLog += from.participant() == NODES ? packet.length : 0;
-            arriveAfterMs.accept(random.nextInt(slownessMs));
+            if (!isLost.test(from, to)) {
+              arriveAfterMs.accept(random.nextInt(slownessMs));
+            }
           }
 
           @Override
@@ -923,6 +1009,16 @@ class DurablePathTest {
           }
 
           @Override
+          public int prefixBits() {
+            return prefixBits;
+          }
+
+          @Override
+          public int rowsOfAShare() {
+            return rowsOfAShare;
+          }
+
+          @Override
           public CatchUpLimits catchUpLimits() {
             CatchUpLimits usual = Conditions.super.catchUpLimits();
             return weightOfAPiece < Durability.USUAL_WEIGHT_OF_A_PIECE
@@ -932,7 +1028,7 @@ class DurablePathTest {
         };
     RuleSet ruleSet = Rules.compile(EVENTS + rules, new Topology(List.of("a", "b", "c"), Map.of()));
     var plan =
-        new VirtualCluster.Plan(ruleSet, new Layout(List.of(0, 0, 0), 1), tuning(), seed, false);
+        new VirtualCluster.Plan(ruleSet, new Layout(List.of(0, 0, 0), hubs), tuning(), seed, false);
     var cluster =
         new VirtualCluster(
             plan,

@@ -112,7 +112,9 @@ class InstanceRoomTest {
         50,
         epoch -> events(0, 0, epoch == 0 ? 6_000 : 0),
         epoch -> events(1, 5_990, epoch == 5 ? 6_000 : 0));
-    assertThat(verdicts).containsOnly(0);
+    assertThat(verdicts)
+        .as("the store takes them at once")
+        .containsExactly(0, hasStore ? 10 : 0, 0);
     // Some hundreds fit at once, and twenty turns take 1,600 s.
     while (now < 16_000 && verdicts[Verdict.BROKEN.ordinal()] < 10) {
       run(cluster, 10, _ -> List.of(), _ -> List.of());

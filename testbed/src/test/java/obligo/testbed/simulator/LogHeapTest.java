@@ -55,6 +55,7 @@ class LogHeapTest {
             List.of("a"),
             prompt + "rule slow on r: req at a expect eventually[0,864000] ack(k == r.k) at here",
             Budget.forHeap(1 << 18));
+    cluster.storeNothing();
     cluster.failOver(0, Budget.DEFAULT);
     int epochs = 500;
     for (int epoch = 0; epoch < epochs; epoch++) {

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import obligo.backtest.Budget;
-import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Verdict;
 import org.junit.jupiter.api.Test;
@@ -214,7 +213,6 @@ class PostponementTest {
   }
 
   @Test
-  @KnownBug(value = "U11", fails = "actual: .. to contain exactly")
   void oneThatIsMetGetsItsVerdictThoughTheEarlierOnesStayOpen() {
     SmallCluster cluster = overfilled(SmallHeap.BOTH);
 
@@ -237,7 +235,6 @@ class PostponementTest {
   }
 
   @Test
-  @KnownBug(value = "U11", fails = "expected: 18000 but")
   void thoseWhoseEventsAreLostWithALocalJournalEndUndecided() {
     SmallCluster cluster = overfilled(SmallHeap.BOTH);
 

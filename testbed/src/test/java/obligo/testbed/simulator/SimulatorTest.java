@@ -158,7 +158,6 @@ class SimulatorTest {
   }
 
   @Test
-  @KnownBug(value = "long-count-waits", fails = "broke SILENCE_DELAYS_NOTHING_ELSE")
   void norALongCountThatTheOtherMembersHaveBroken() {
     assertEveryInvariantHolds(Mode.RENDEZVOUS_SILENT, 1_010_298_879_220L, 1);
   }

@@ -70,6 +70,7 @@ final class SmallCluster {
   private final HubListener hubListener = new HubListener();
   private long hubAnsweredMs = -1;
   private int term;
+  private boolean storesNothing;
 
   SmallCluster(List<String> nodes, String rules, Budget budget) {
     this(nodes, rules, budget, 0);
@@ -102,6 +103,11 @@ final class SmallCluster {
           }
 
           @Override
+          public long durableAgeEpochs() {
+            return storesNothing ? Integer.MAX_VALUE : Conditions.super.durableAgeEpochs();
+          }
+
+          @Override
           public Capacity capacityOf(Address seat) {
             return capacities.getOrDefault(seat.participant(), Capacity.UNLIMITED);
           }
@@ -128,6 +134,11 @@ final class SmallCluster {
     return LongStream.range(0, count)
         .mapToObj(i -> new Event(type, new long[] {key.applyAsLong(i), 0}, Event.NO_TEXTS))
         .toList();
+  }
+
+  /** No rule with a deadline counts as lasting for the monitors that start from now on. */
+  void storeNothing() {
+    storesNothing = true;
   }
 
   long nextEpoch(int node) {

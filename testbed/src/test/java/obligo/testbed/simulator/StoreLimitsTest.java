@@ -21,6 +21,7 @@ import obligo.engine.store.StateStore;
 import obligo.engine.store.Table;
 import obligo.golden.KnownBug;
 import obligo.model.Verdict;
+import obligo.protocol.Lasting.Share;
 import obligo.transport.Address;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -30,7 +31,6 @@ class StoreLimitsTest {
   private static final String CHEAP = "rule cheap on l: leg at a expect leg at here\n";
 
   @Test
-  @KnownBug(value = "H5", fails = "verdicts of the cheap rule")
   void instancesThatComeFasterThanTheyAgeDelayNoOtherRule() {
     String holds =
         LogHeapTest.copies(
@@ -134,9 +134,14 @@ class StoreLimitsTest {
     cluster.seal(0, SmallCluster.events(SmallCluster.REQ, 100, i -> i << 32));
     cluster.idle(1_000, all);
 
-    // The keepers of a share are half of the group apart.
-    List.of(1, 6).forEach(node -> cluster.virtual.leader(node).orElseThrow().stop());
-    cluster.seal(2, SmallCluster.events(SmallCluster.ACK, 100, i -> i << 32));
+    List<Integer> others = IntStream.rangeClosed(1, 10).boxed().toList();
+    List<Integer> keepers =
+        IntStream.range(0, Share.COPIES)
+            .mapToObj(copy -> new Share(others, 0, 1, copy).keeper())
+            .toList();
+    keepers.forEach(node -> cluster.virtual.leader(node).orElseThrow().stop());
+    cluster.seal(
+        keepers.getFirst() % 10 + 1, SmallCluster.events(SmallCluster.ACK, 100, i -> i << 32));
     cluster.idle(300, all);
 
     assertThat(cluster.verdicts()).as("verdicts").isEqualTo(100);
