@@ -119,6 +119,23 @@ public final class ControlState {
     return next;
   }
 
+  /**
+   * This state with the further versions of the rules that another has, at the same epochs. Grants
+   * are never taken back, so those of a later state of this log all begin after what is granted
+   * here.
+   *
+   * @throws BadInput if the other is of another log or history
+   */
+  public ControlState withVersionsOf(ControlState other) {
+    Rulebook.Version common = rulebook.version(Math.min(versions.size(), other.versions.size()) + 1);
+    if (incarnation != other.incarnation || !other.rulebook.has(common.number(), common.id())) {
+      throw new BadInput("it is of another cluster, or of another history of this one");
+    }
+    List<ControlRecord> more =
+        other.versions.stream().skip(versions.size()).<ControlRecord>map(RulesChanged::new).toList();
+    return more.isEmpty() ? this : apply(command(more));
+  }
+
   public ControlPosition position() {
     return roster == null ? ControlPosition.NONE : new ControlPosition(incarnation, head);
   }

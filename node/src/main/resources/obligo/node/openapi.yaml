@@ -434,6 +434,25 @@ paths:
         "503": {$ref: "#/components/responses/Later"}
         4XX: {$ref: "#/components/responses/Refused"}
 
+  /v1/rules/history:
+    get:
+      operationId: ruleHistory
+      summary: Every version with its epochs, as `./obligo restore --rules` reads it.
+      x-role: operator
+      responses:
+        "200":
+          description: The history.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, history]
+                properties:
+                  version: {type: integer, description: The newest.}
+                  history: {type: string, description: Opaque.}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
   /v1/catalog:
     get:
       operationId: catalog

@@ -145,7 +145,7 @@ public final class Store implements AutoCloseable {
   /** Starts this process's replica of the control log. Does not wait for the others. */
   public ControlLog openControlLog(List<String> seats, Rulebook first, Leadership leadership) {
     return open(
-        "control",
+        ControlImage.FOLDER,
         new Group(ControlLog.GROUP, seats),
         leadership,
         replica -> new ReplicatedControlLog(replica, first));

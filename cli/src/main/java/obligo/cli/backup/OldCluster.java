@@ -37,27 +37,14 @@ record OldCluster(List<Deployment> deployments) {
     SILENT
   }
 
-  /**
-   * Adds the deployments of the newest backup, and of the folders that hold these files of tokens.
-   */
-  static OldCluster of(Deployment restored, BackupFolder backups, List<Path> tokens)
+  /** Adds the deployments of the newest backup, and of these folders. */
+  static OldCluster of(Deployment restored, BackupFolder backups, List<Path> folders)
       throws IOException {
     List<Path> files = new ArrayList<>();
-    List<Path> allTokens = new ArrayList<>(tokens);
-    try {
-      for (Manifest.Entry entry : backups.manifest(backups.names().getLast()).files()) {
-        if (entry.name().equals(Manifest.DEPLOYMENT)) {
-          files.add(backups.pathOf(entry.sha256()));
-        } else if (entry.name().equals(Manifest.SECRETS + "/" + RestoredTokens.ORIGIN)) {
-          var origin = new ByteArrayOutputStream();
-          backups.copy(entry, origin);
-          allTokens.addAll(RestoredTokens.lineageOf(Path.of(origin.toString(UTF_8))));
-        }
-      }
-    } catch (BadInput damaged) {
-      warnOf(damaged);
+    for (Manifest.Entry entry : inTheNewest(backups, Manifest.DEPLOYMENT)) {
+      files.add(backups.pathOf(entry.sha256()));
     }
-    allTokens.forEach(it -> files.add(it.resolveSibling("..").resolve(Manifest.DEPLOYMENT)));
+    folders.forEach(it -> files.add(it.resolve(Manifest.DEPLOYMENT)));
     List<Deployment> known = new ArrayList<>(List.of(restored));
     for (Path file : files) {
       try {
@@ -68,6 +55,37 @@ record OldCluster(List<Deployment> deployments) {
     }
     known.removeIf(it -> !it.digestSecret().equals(restored.digestSecret()));
     return new OldCluster(known);
+  }
+
+  /**
+   * The folders that hold these files of tokens, the one that the newest backup was made from, and
+   * those of the clusters that have taken its place. They need not be there any more.
+   */
+  static List<Path> foldersOf(BackupFolder backups, List<Path> tokens) throws IOException {
+    List<Path> all = new ArrayList<>(tokens);
+    for (Manifest.Entry entry :
+        inTheNewest(backups, Manifest.SECRETS + "/" + RestoredTokens.ORIGIN)) {
+      var origin = new ByteArrayOutputStream();
+      try {
+        backups.copy(entry, origin);
+        all.addAll(RestoredTokens.lineageOf(Path.of(origin.toString(UTF_8))));
+      } catch (BadInput damaged) {
+        warnOf(damaged);
+      }
+    }
+    return all.stream().map(it -> it.resolveSibling("..").normalize()).toList();
+  }
+
+  private static List<Manifest.Entry> inTheNewest(BackupFolder backups, String name)
+      throws IOException {
+    try {
+      return backups.manifest(backups.names().getLast()).files().stream()
+          .filter(entry -> entry.name().equals(name))
+          .toList();
+    } catch (BadInput damaged) {
+      warnOf(damaged);
+      return List.of();
+    }
   }
 
   private static void warnOf(BadInput unreadable) {

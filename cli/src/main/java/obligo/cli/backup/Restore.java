@@ -1,5 +1,15 @@
 package obligo.cli.backup;
 
+import obligo.node.report.RuleHistory;
+import obligo.node.report.ReportJson;
+import obligo.node.deployment.AddedNodes;
+import obligo.storage.ControlImage;
+import obligo.language.Rulebook;
+import obligo.control.LostProcess;
+import obligo.control.ControlState;
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import java.util.Set;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -35,8 +45,13 @@ import tools.jackson.databind.node.ObjectNode;
  * @param isTrial whether it may run beside the old cluster, whose topics it must then leave alone
  */
 record Restore(BackupFolder backups, Manifest manifest, DataFolder target, boolean isTrial) {
+  /** See {@link RestoredRules#extend}. */
+  interface LaterRules {
+    ControlState addTo(ControlState ofBackup, Rulebook first) throws IOException;
+  }
+
   /** The deployment file comes last, so nothing starts from a restore that was cut short. */
-  Deployment run(UnaryOperator<Deployment> move, RestoredTokens tokens)
+  Deployment run(LaterRules later, UnaryOperator<Deployment> move, RestoredTokens tokens)
       throws IOException, InterruptedException {
     Format.requireReadable(manifest.formats());
     Path draft = target.draftOfDeployment();
@@ -49,7 +64,13 @@ record Restore(BackupFolder backups, Manifest manifest, DataFolder target, boole
     if (isTrial) {
       dropSinks();
     }
-    DeploymentFile.write(move.apply(renewed(DeploymentFile.readAsWritten(draft))), draft);
+    Deployment renewed = renewed(DeploymentFile.readAsWritten(draft));
+    DeploymentFile.write(renewed, draft);
+    Rulebook first = Cluster.of(DeploymentFile.read(draft)).rulebook();
+    ControlImage image = RestoredRules.imageIn(backups, manifest, first);
+    ControlState control = later.addTo(image.state(), first);
+    boolean isExtended = control.rulebook().version() > image.state().rulebook().version();
+    DeploymentFile.write(move.apply(isExtended ? withNodesOf(control, renewed) : renewed), draft);
     Deployment deployment = DeploymentFile.read(draft);
     Cluster cluster = Cluster.of(deployment);
     for (ProcessSpec process : deployment.processes()) {
@@ -59,8 +80,18 @@ record Restore(BackupFolder backups, Manifest manifest, DataFolder target, boole
     }
     var _ =
         Parallel.map(
-            manifest.files().stream().filter(it -> it.group() != Manifest.CONFIGURATION).toList(),
+            manifest.files().stream()
+                .filter(it -> it.group() != Manifest.CONFIGURATION)
+                .filter(it -> it.group() != ControlLog.GROUP || !isExtended)
+                .toList(),
             entry -> writeAtEachSeat(entry, deployment, cluster));
+    if (isExtended) {
+      for (String seat : cluster.seats().roster().controlSeats()) {
+        Path replica = Path.of(deployment.process(seat).data(), ControlImage.FOLDER);
+        write(replica.resolve("snapshot"), out -> out.write(image.snapshotWith(control)));
+      }
+    }
+    DurableFiles.replaceSecret(target.ruleHistoryFile(), ReportJson.write(RuleHistory.of(control)));
     Secrets.of(deployment).certifyAfterARestore(deployment.processes());
     tokens.withdrawRevoked(Secrets.of(deployment), isTrial);
     new KafkaSetUp(deployment).issueTokens();
@@ -72,6 +103,32 @@ record Restore(BackupFolder backups, Manifest manifest, DataFolder target, boole
     }
     Files.move(draft, target.deploymentFile());
     DurableFiles.sync(target.path());
+    return deployment;
+  }
+
+  /** Gives each node that a later version adds a process, and so a journal that begins empty. */
+  private static Deployment withNodesOf(ControlState control, Deployment ofBackup) {
+    Set<String> lost =
+        ofBackup.processes().stream()
+            .filter(
+                it -> control.lostProcesses().contains(new LostProcess(it.name(), it.generation())))
+            .map(ProcessSpec::name)
+            .collect(Collectors.toSet());
+    Deployment deployment = ofBackup;
+    for (String node : control.rulebook().newest().topology().nodes()) {
+      Deployment before = deployment;
+      // The numbers of hubs have no name.
+      if (!node.isEmpty() && before.names().number(node).isEmpty()) {
+        String machine =
+            before.processes().stream()
+                .filter(it -> !lost.contains(it.name()))
+                .map(ProcessSpec::machine)
+                .min(Comparator.comparingInt(it -> before.processesOn(it).size()))
+                .orElseThrow();
+        deployment = AddedNodes.place(node, machine, before, lost);
+        System.err.printf("The node %s was added after the backup, and goes to %s.%n", node, machine);
+      }
+    }
     return deployment;
   }
 
@@ -113,10 +170,18 @@ record Restore(BackupFolder backups, Manifest manifest, DataFolder target, boole
   }
 
   private void write(Entry entry, Path file) throws IOException {
+    write(file, out -> backups.copy(entry, out));
+  }
+
+  private interface Content {
+    void writeTo(OutputStream out) throws IOException;
+  }
+
+  private static void write(Path file, Content content) throws IOException {
     PrivateFiles.createFolders(file.toAbsolutePath().resolveSibling(""));
     try (var channel = PrivateFiles.open(file);
         OutputStream out = Channels.newOutputStream(channel)) {
-      backups.copy(entry, out);
+      content.writeTo(out);
       channel.force(true);
     }
   }

@@ -79,6 +79,8 @@ public final class RestoreCommand implements Subcommand {
 
   @Mixin RestoredTokens tokens = new RestoredTokens();
 
+  @Mixin RestoredRules rules = new RestoredRules();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     var backups = new BackupFolder(path);
@@ -87,9 +89,15 @@ public final class RestoreCommand implements Subcommand {
     if (Folders.walk(target.path()).size() > 1) {
       throw new BadInput(data + " is not empty; a restore never writes over anything");
     }
+    List<Path> oldFolders = OldCluster.foldersOf(backups, Stream.ofNullable(tokens.newest).toList());
     Deployment deployment;
     try {
-      deployment = new Restore(backups, manifest, target, freePorts).run(this::moved, tokens);
+      deployment =
+          new Restore(backups, manifest, target, freePorts)
+              .run(
+                  (ofBackup, first) -> rules.extend(ofBackup, first, backups, oldFolders),
+                  it -> moved(it, oldFolders),
+                  tokens);
     } catch (IOException | RuntimeException e) {
       for (Path made : Folders.walk(target.path()).stream().skip(1).toList().reversed()) {
         Folders.delete(made);
@@ -101,7 +109,6 @@ public final class RestoreCommand implements Subcommand {
         """
         This is the cluster as it was at %s. %s
         %s
-        Before ledgers send the rest again, apply any change of the rules that came later.
         """,
         manifest.taken(),
         freePorts
@@ -119,17 +126,16 @@ public final class RestoreCommand implements Subcommand {
     return 0;
   }
 
-  private OldCluster oldCluster(Deployment restored) {
+  private OldCluster oldCluster(Deployment restored, List<Path> folders) {
     try {
-      return OldCluster.of(
-          restored, new BackupFolder(path), Stream.ofNullable(tokens.newest).toList());
+      return OldCluster.of(restored, new BackupFolder(path), folders);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private Deployment moved(Deployment deployment) {
-    OldCluster old = freePorts ? new OldCluster(List.of(deployment)) : oldCluster(deployment);
+  private Deployment moved(Deployment deployment, List<Path> oldFolders) {
+    OldCluster old = freePorts ? new OldCluster(List.of(deployment)) : oldCluster(deployment, oldFolders);
     for (String machine : Stream.concat(moves.keySet().stream(), gone.stream()).toList()) {
       if (moves.containsKey(machine)
           ? deployment.processesOn(machine).isEmpty()

@@ -1,5 +1,9 @@
 package obligo.cli.cluster;
 
+import obligo.node.report.RuleHistory;
+import obligo.client.Unavailable;
+import obligo.client.Refused;
+import obligo.client.Operator;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -40,6 +44,7 @@ import tools.jackson.databind.json.JsonMapper;
  * <pre>
  * deployment.json   secrets/   data/NAME/   logs/NAME.log
  * workload/         a copy of the topology and of the rules that the cluster began with
+ * rule-history.json all versions of the rules, as of the last change that was made from here
  * token             an operator's token, and
  * processes.json    the running processes: both appear once all serve, and go when they are stopped
  * </pre>
@@ -69,6 +74,24 @@ public record DataFolder(Path path) {
 
   public Path processesFile() {
     return path.resolve("processes.json");
+  }
+
+  public Path ruleHistoryFile() {
+    return path.resolve("rule-history.json");
+  }
+
+  /**
+   * Keeps the versions of the rules where a restore finds them, though all machines be lost. A
+   * failure is only reported, since the rules have changed all the same.
+   */
+  public void saveRuleHistory(Operator cluster) {
+    try {
+      DurableFiles.replaceSecret(ruleHistoryFile(), cluster.get(RuleHistory.PATH));
+    } catch (IOException | Refused | Unavailable e) {
+      System.err.printf(
+          "%s is out of date, so a restore may miss this version. Run this command again, or make a backup: %s%n",
+          ruleHistoryFile(), e.getMessage());
+    }
   }
 
   /** What a restore calls the deployment file until all else is written. */

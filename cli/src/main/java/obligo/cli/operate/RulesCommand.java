@@ -120,6 +120,7 @@ public final class RulesCommand implements Subcommand {
       RuleChange planned = post(operator, from, rules, true);
       if (planned.difference().changesNothing()) {
         System.out.println("nothing to change: these are the rules of version " + from);
+        cluster.folder().filter(_ -> !dryRun).ifPresent(own -> own.saveRuleHistory(operator));
         return 0;
       }
       describe(planned);
@@ -149,6 +150,7 @@ public final class RulesCommand implements Subcommand {
       }
       System.err.println("asking the control log for a first epoch");
       RuleChange made = post(operator, from, rules, false);
+      cluster.folder().ifPresent(own -> own.saveRuleHistory(operator));
       System.out.printf("version %d starts at epoch %d%n", made.version(), made.start());
       made.lateRules().forEach(late -> System.out.println(lineOf(late)));
       return 0;

@@ -519,7 +519,6 @@ class BackupTest {
   }
 
   @Test
-  @KnownBug(value = "restore-rules", fails = "the verdicts after the restore")
   void aChangeThatIsAppliedAgainGivesTheSameVerdicts() throws Exception {
     List<String> before;
     try (Shop old = Shop.create(at("old"), Settings.DEFAULT.withJournal(JournalMode.LOCAL))) {
@@ -606,7 +605,7 @@ class BackupTest {
   }
 
   /** Empty if the command succeeds, and otherwise its complaint. */
-  private static String run(Object... words) {
+  static String run(Object... words) {
     var errors = new StringWriter();
     int status =
         Obligo.commandLine()

@@ -1,5 +1,6 @@
 package obligo.node.http;
 
+import obligo.node.report.RuleHistory;
 import static obligo.node.http.Operation.Access.ANYONE;
 import static obligo.node.http.Operation.Access.ANY_TOKEN;
 import static obligo.node.http.Operation.Access.OPERATOR;
@@ -79,6 +80,7 @@ public final class Api {
                 "/v1/rules/([0-9]{1,9})",
                 READER,
                 (request, path) -> rules.show(request, Integer.parseInt(path.group(1)))),
+            get(RuleHistory.PATH, OPERATOR, (request, _) -> rules.history(request)),
             post("/v1/rules", OPERATOR, (request, _) -> rules.change(request)),
             get("/v1/process", READER, (request, _) -> status.process(request)),
             get("/v1/processes", READER, (request, _) -> status.squad(request)),

@@ -1,5 +1,6 @@
 package obligo.node.http;
 
+import obligo.node.report.RuleHistory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -74,6 +75,16 @@ final class Rulebooks {
 
   void show(Request request, int version) throws IOException {
     serve(request, null, rulebook -> showing.json(request, () -> textOf(rulebook, version)));
+  }
+
+  void history(Request request) throws IOException {
+    serve(
+        request,
+        null,
+        _ ->
+            showing.json(
+                request,
+                () -> ReportJson.write(RuleHistory.of(host.controlLog().orElseThrow().state()))));
   }
 
   void change(Request request) throws IOException {

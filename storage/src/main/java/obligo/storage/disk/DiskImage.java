@@ -58,7 +58,7 @@ public final class DiskImage {
     }
   }
 
-  private static Snapshot read(Path copy, Path original) throws IOException {
+  static Snapshot read(Path copy, Path original) throws IOException {
     return Snapshot.decode(Files.readAllBytes(copy))
         .orElseThrow(() -> new IOException(original + " is damaged"));
   }

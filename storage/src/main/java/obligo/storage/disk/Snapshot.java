@@ -47,7 +47,7 @@ public record Snapshot(TermIndex last, Catalog catalog, ByteRope state, ShelfMan
     return new Snapshot(last, catalog, NONE.state, shelf);
   }
 
-  ByteRope encode() {
+  public ByteRope encode() {
     ByteRope body = new ByteRope().write(this::writeHead).addWithLength(state);
     if (!shelf.equals(ShelfManifest.NONE)) {
       body.write(shelf::write);

@@ -1,0 +1,164 @@
+package obligo.cli.backup;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import obligo.cli.cluster.DataFolder;
+import obligo.control.ControlState;
+import obligo.formats.Folders;
+import obligo.language.Rulebook;
+import obligo.model.BadInput;
+import obligo.node.report.ReportJson;
+import obligo.node.report.RuleHistory;
+import obligo.storage.ControlImage;
+import obligo.storage.ControlLog;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/**
+ * Finds the versions of the rules that were made after a backup. Each must start at the epoch that
+ * it did, or the events that are sent again would get other verdicts.
+ */
+final class RestoredRules {
+  /** Something that may know of later versions. */
+  private record Witness(String name, Reading reading) {}
+
+  private interface Reading {
+    ControlState read(Rulebook first) throws IOException;
+  }
+
+  @Option(
+      names = "--rules",
+      paramLabel = "PATH",
+      description =
+          "Take the later versions of the rules from this rule-history.json, or this folder of the old cluster or of one of its machines. Default: from the newest backup, and the folders that hold the old tokens.")
+  @Nullable Path given;
+
+  /** For a restore that is to undo a change. Verdicts after the backup then differ. */
+  @Option(
+      names = "--without-later-rules",
+      description = "Undo every change of the rules that was made after the backup.")
+  boolean withoutLater;
+
+  /** Reads the control log of a backup. */
+  static ControlImage imageIn(BackupFolder backups, Manifest manifest, Rulebook first)
+      throws IOException {
+    Path scratch = Files.createTempDirectory("obligo-restore");
+    try {
+      for (Manifest.Entry entry : manifest.files()) {
+        if (entry.group() == ControlLog.GROUP) {
+          Path file = scratch.resolve(entry.name());
+          Files.createDirectories(file.resolveSibling(""));
+          try (OutputStream out = Files.newOutputStream(file)) {
+            backups.copy(entry, out);
+          }
+        }
+      }
+      return ControlImage.ofBackup(scratch.resolve(ControlImage.FOLDER), first);
+    } finally {
+      Folders.delete(scratch);
+    }
+  }
+
+  /**
+   * Returns the backup's state with all the later versions that can be found.
+   *
+   * @param oldFolders of the old cluster and its machines, which need not be there
+   */
+  ControlState extend(
+      ControlState ofBackup, Rulebook first, BackupFolder backups, List<Path> oldFolders)
+      throws IOException {
+    if (withoutLater && given != null) {
+      throw new BadInput("give either --rules or --without-later-rules");
+    } else if (withoutLater) {
+      return ofBackup;
+    }
+    List<Witness> witnesses = new ArrayList<>();
+    for (Path path : given == null ? oldFolders : List.of(given)) {
+      witnesses.addAll(witnessesAt(path));
+    }
+    if (witnesses.isEmpty() && given != null) {
+      throw new BadInput(given + " holds neither a rule-history.json nor the control log's data");
+    } else if (witnesses.isEmpty()) {
+      System.err.println(
+          "Nothing at hand says whether the rules were changed after the newest backup. If they were,"
+              + " restore again with --rules PATH, or the events since then are judged by the old ones.");
+    }
+    if (given == null) {
+      String newest = backups.names().getLast();
+      witnesses.add(
+          new Witness(
+              "the backup " + newest,
+              book -> imageIn(backups, backups.manifest(newest), book).state()));
+    }
+    ControlState longest = ofBackup;
+    for (Witness witness : witnesses) {
+      longest = join(longest, ask(witness, ofBackup, first), witness);
+    }
+    return longest;
+  }
+
+  private ControlState ask(Witness witness, ControlState ofBackup, Rulebook first) {
+    try {
+      return ofBackup.withVersionsOf(witness.reading.read(first));
+    } catch (IOException | UncheckedIOException | BadInput e) {
+      String why = "cannot take the rules from %s: %s".formatted(witness.name, e.getMessage());
+      if (given != null) {
+        throw new BadInput(why, e);
+      }
+      System.err.println("A later change may go unnoticed, since this " + why);
+      return ofBackup;
+    }
+  }
+
+  private static ControlState join(ControlState known, ControlState told, Witness witness) {
+    int had = known.rulebook().version();
+    try {
+      ControlState both = known.withVersionsOf(told);
+      for (int number = had + 1; number <= both.rulebook().version(); number++) {
+        System.err.printf(
+            "Version %d of the rules came after the backup. It is taken from %s, and starts where it did.%n",
+            number, witness.name);
+      }
+      return both;
+    } catch (BadInput e) {
+      throw new BadInput(
+          witness.name
+              + " has other later versions of the rules than those above. Choose with --rules PATH, or give --without-later-rules",
+          e);
+    }
+  }
+
+  /** The path is a history, or a folder of a cluster, a machine or a process. */
+  private static List<Witness> witnessesAt(Path path) throws IOException {
+    List<Witness> found = new ArrayList<>();
+    Path file = Files.isDirectory(path) ? new DataFolder(path).ruleHistoryFile() : path;
+    if (Files.isRegularFile(file)) {
+      found.add(
+          new Witness(
+              file.toString(),
+              first ->
+                  ReportJson.readWhole(Files.readString(file), RuleHistory.class).state(first)));
+    }
+    List<Path> processes = new ArrayList<>(List.of(path));
+    if (Files.isDirectory(path.resolve("data")) && Files.isReadable(path.resolve("data"))) {
+      try (Stream<Path> all = Files.list(path.resolve("data"))) {
+        all.sorted().forEach(processes::add);
+      }
+    }
+    for (Path process : processes) {
+      Path replica = process.resolve(ControlImage.FOLDER);
+      if (Files.isDirectory(replica)) {
+        found.add(
+            new Witness(
+                replica.toString(), first -> ControlImage.ofReplica(replica, first).state()));
+      }
+    }
+    return found;
+  }
+}
