@@ -35,6 +35,8 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 final class ControlWitness implements AutoCloseable {
+  static final String FILE = "control-position";
+
   private static final Logger LOG = LoggerFactory.getLogger(ControlWitness.class);
   private static final int LOOK_EVERY_MS = 1_000;
   private static final int AT_FIRST_EVERY_MS = 100;
@@ -57,7 +59,7 @@ final class ControlWitness implements AutoCloseable {
   ControlWitness(Path folder, ControlCalls calls, LostProcesses lost) {
     this.lost = lost;
     this.calls = calls;
-    file = folder.resolve("control-position");
+    file = folder.resolve(FILE);
     seen = load(file);
     isAnswered = seen.equals(ControlPosition.NONE);
     thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);

@@ -37,6 +37,9 @@ public final class FolderClaim {
 
   private static final Logger LOG = LoggerFactory.getLogger(FolderClaim.class);
 
+  /** A second copy of the label, which counts if the first is damaged. */
+  private static final String SPARE = "owner-spare";
+
   /** Before formats had versions, a label was its first line alone. */
   private static final Pattern LABEL =
       Pattern.compile("(obligo \\p{XDigit}{16} [\\w-]+)\n(?:(.+)\n.+\n)?");
@@ -76,28 +79,43 @@ public final class FolderClaim {
     String owner = ownerLine(clusterDigest, process);
     var label = new Label(owner, Format.manifest(Format.Scope.STORED));
     try {
-      if (DurableFiles.exists(file)) {
-        Optional<Label> found = Label.parse(Files.readString(file, ISO_8859_1));
-        if (found.isPresent()) {
-          check(folder, found.get(), List.of(owner, ownerLine(formerDigest, process)));
-          if (found.get().equals(label)) {
-            return;
-          }
-          LOG.info("Raising {} to format level {}", folder, Format.LEVEL);
-          if (!found.get().owner().equals(owner)) {
-            LOG.warn(
-                "{} was written by the old core, and is taken over for good. Only a backup from before now opens in an earlier release",
-                folder);
-          }
-        } else {
-          // That is no reason to stay down: peers check the digest, and each file has its version.
-          LOG.warn("{} is damaged, and is written anew", file);
+      Optional<Label> found = labelOf(folder, file);
+      if (found.isEmpty() && DurableFiles.exists(file)) {
+        // That is no reason to stay down: peers check the digest, and each file has its version.
+        LOG.warn("{} is damaged, and is written anew", file);
+      }
+      Optional<Label> known = found.isPresent() ? found : labelOf(folder, folder.resolve(SPARE));
+      known.ifPresent(it -> check(folder, it, List.of(owner, ownerLine(formerDigest, process))));
+      if (found.equals(Optional.of(label))) {
+        return;
+      } else if (found.isPresent()) {
+        LOG.info("Raising {} to format level {}", folder, Format.LEVEL);
+        if (!found.get().owner().equals(owner)) {
+          LOG.warn(
+              "{} was written by the old core, and is taken over for good. Only a backup from before now opens in an earlier release",
+              folder);
         }
       }
       DurableFiles.replaceSecret(file, label.text());
+      DurableFiles.replaceSecret(folder.resolve(SPARE), label.text());
     } catch (IOException e) {
       throw new BadInput("cannot use the data folder " + folder + ": " + e, e);
     }
+  }
+
+  /**
+   * Empty if it is missing or damaged. A first line alone is a torn label, and not one from before
+   * formats had versions, if the folder has a file that only later builds write.
+   */
+  private static Optional<Label> labelOf(Path folder, Path file) throws IOException {
+    if (!DurableFiles.exists(file)) {
+      return Optional.empty();
+    }
+    boolean hasVersions =
+        DurableFiles.exists(folder.resolve(SPARE))
+            || DurableFiles.exists(folder.resolve(ControlWitness.FILE));
+    return Label.parse(Files.readString(file, ISO_8859_1))
+        .filter(label -> !hasVersions || !label.manifest().isEmpty());
   }
 
   private static String ownerLine(byte[] digest, String process) {

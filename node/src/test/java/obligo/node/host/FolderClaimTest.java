@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.util.zip.CRC32C;
 import obligo.formats.Format;
 import obligo.formats.UnreadableData;
-import obligo.golden.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -76,12 +75,33 @@ class FolderClaimTest {
   }
 
   @Test
-  @KnownBug(value = "torn-label", fails = "formats had no versions")
   void norIsOneThatIsTornJustAfterItsFirstLine() throws IOException {
     FolderClaim.claim(folder, "a", DIGEST);
     Files.writeString(folder.resolve("owner"), OWNER);
 
     assertThatCode(() -> FolderClaim.claim(folder, "a", DIGEST)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void norIsSuchALabelOfAnEarlierRelease() throws IOException {
+    Files.writeString(folder.resolve("control-position"), "");
+    Files.writeString(folder.resolve("owner"), OWNER);
+
+    FolderClaim.claim(folder, "a", DIGEST);
+
+    assertThat(folder.resolve("owner")).hasContent(label(Format.manifest(Format.Scope.STORED)));
+  }
+
+  @Test
+  void aLabelThatIsTornAnywhereStillKeepsAnotherProcessOut() throws IOException {
+    FolderClaim.claim(folder, "a", DIGEST);
+    String sound = Files.readString(folder.resolve("owner"));
+
+    for (int length = 0; length < sound.length(); length++) {
+      Files.writeString(folder.resolve("owner"), sound.substring(0, length));
+      assertThatThrownBy(() -> FolderClaim.claim(folder, "b", DIGEST))
+          .hasMessageContaining("another process");
+    }
   }
 
   private static String label(String manifest) {
