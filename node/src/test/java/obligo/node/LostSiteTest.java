@@ -1,5 +1,6 @@
 package obligo.node;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -380,20 +381,29 @@ class LostSiteTest {
     }
   }
 
-  @Test
-  @KnownBug(value = "lost-close", fails = "offset.*whether it had closed")
-  void itTakesNoEpochBeyondThatCloseWhileTheControlLogIsAway() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itTakesNoEpochBeyondThatCloseWhileTheControlLogIsAway(boolean isEmptied) throws IOException {
     var local = Settings.DEFAULT.withJournal(JournalMode.LOCAL);
     try (var cluster = new LocalServers(folder, local, RULES).startAll()) {
+      Path own = Path.of(cluster.deployment().process("b").data());
+      save(cluster, "{'node':'b','epoch':0,'more':true}");
+      cluster.stop("b");
+      Folders.copy(own, folder.resolve("old"));
+      cluster.start("b");
       save(cluster, "{'node':'b','epoch':0,'close':true}");
       cluster.stopAtOnce(List.of("b", "log-0", "log-1", "log-2"));
-      Folders.delete(Path.of(cluster.deployment().process("b").data(), "journal-1"));
+      Folders.delete(own);
+      if (!isEmptied) {
+        Folders.copy(folder.resolve("old"), own);
+      }
       // Two seats give it its lease, but wait for the third before they elect a leader.
       List.of("b", "log-0", "log-1").forEach(cluster::start);
       assertThat(positionOf(cluster, "b")).isZero();
       String beyond = "{'node':'b','epoch':0,'through':1}";
 
-      assertThat(cluster.post("b", beyond).body()).contains("503", "whether it had closed");
+      assertThat(cluster.postToLeader(beyond).body()).contains("409", "had closed at epoch 1");
+      save(cluster, "{'node':'c','epoch':0}");
 
       cluster.start("log-2");
       assertThat(cluster.postToLeader(beyond).body()).contains("409", "had closed at epoch 1");

@@ -337,6 +337,10 @@ public final class Host implements AutoCloseable {
     if (JournalEnds.takes(request)) {
       return JournalEnds.serve(caller, request, cluster.seats(), control.replica());
     }
+    if (CloseWitnesses.takes(request)) {
+      return CloseWitnesses.serve(
+          caller, request, cluster.seats(), Path.of(directory.process(name).data()));
+    }
     StandIns own = standIns;
     if (own != null && HandoverCalls.takes(request)) {
       return HandoverCalls.serve(request, own);

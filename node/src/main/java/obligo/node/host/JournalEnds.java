@@ -109,7 +109,14 @@ final class JournalEnds {
 
   /** Where it closed, unless it went on afterwards, as it may after a restore. */
   OptionalLong closedAt() {
-    return epochsOf(JournalEnd.CLOSE).filter(epoch -> epoch + 1 >= lostFrom().orElse(0)).max();
+    return closedAt(OptionalLong.empty());
+  }
+
+  /** The same, given a close that others know of. */
+  OptionalLong closedAt(OptionalLong witnessed) {
+    return LongStream.concat(epochsOf(JournalEnd.CLOSE), witnessed.stream())
+        .filter(epoch -> epoch + 1 >= lostFrom().orElse(0))
+        .max();
   }
 
   private LongStream epochsOf(int loss) {
@@ -185,7 +192,7 @@ final class JournalEnds {
     }
   }
 
-  private static boolean speaksFor(int node, String caller, Seats seats) {
+  static boolean speaksFor(int node, String caller, Seats seats) {
     return seats.names().numbers().anyMatch(number -> number == node)
         && (seats.of(node).contains(caller) || seats.ofStandIn(node).contains(caller));
   }

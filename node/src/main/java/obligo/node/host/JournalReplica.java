@@ -115,7 +115,7 @@ public final class JournalReplica extends Replica {
     core = new NodeMonitors(this, journal.store()::open, wire);
     var ends = new JournalEnds(address.participant(), cluster.seats(), lost, transport);
     afterStandIn = new AfterStandIn(this, journal, lost, transport, ends);
-    close = new RecordedClose(this, journal, ends);
+    close = new RecordedClose(this, journal, ends, new CloseWitnesses(address.participant(), cluster.seats(), lost.sparing(transport)));
     monitors.start(
         (term, inbox) -> {
           SavedEpochs saved = journal.epochs(inbox, inbox::wake);

@@ -12,10 +12,25 @@ import obligo.storage.Outcome;
 
 /**
  * Keeps a node's close through the loss of its journal. Its ledger has gone by then, and verdicts
- * may rest on the close, so the control log records it too.
+ * may rest on the close, so the control log records it too, and for a local journal so do its
+ * {@link CloseWitnesses}.
  */
-record RecordedClose(JournalReplica replica, Journal journal, JournalEnds ends) {
+final class RecordedClose {
   private static final int PATIENCE_S = 2;
+
+  private final JournalReplica replica;
+  private final Journal journal;
+  private final JournalEnds ends;
+  private final CloseWitnesses witnesses;
+  private volatile boolean isWitnessed;
+
+  RecordedClose(
+      JournalReplica replica, Journal journal, JournalEnds ends, CloseWitnesses witnesses) {
+    this.replica = replica;
+    this.journal = journal;
+    this.ends = ends;
+    this.witnesses = witnesses;
+  }
 
   /** Call this about once a second. */
   void tend() {
@@ -24,6 +39,7 @@ record RecordedClose(JournalReplica replica, Journal journal, JournalEnds ends) 
     }
     if (journal.savedHere().closed()) {
       ends.recordClose(openEpoch());
+      var _ = tellWitnesses();
     } else if (replica.source().isEmpty()) {
       if (mayHaveLostIt() || journal.recovery().acceptedBefore() > 0) {
         var _ = ends.read();
@@ -45,6 +61,10 @@ record RecordedClose(JournalReplica replica, Journal journal, JournalEnds ends) 
   Optional<Outcome> refusal(List<Batch> more) {
     if (mayHaveLostIt()) {
       ends.awaitFirstAnswer(PATIENCE_S).join();
+      if (isLocal() && !witnesses.ask().join()) {
+        return Optional.of(
+            unavailable("it is asking the processes of the verdict log whether it had closed"));
+      }
     }
     if (replica.lostEpochs().isPresent() && !ends.read()) {
       return Optional.of(unavailable("it is asking the control log whether it had closed"));
@@ -66,11 +86,20 @@ record RecordedClose(JournalReplica replica, Journal journal, JournalEnds ends) 
       return CompletableFuture.completedFuture(saved);
     }
     return ends.awaitClose(openEpoch())
-        .thenApply(_ -> saved)
+        .thenCombine(
+            tellWitnesses(),
+            (_, areTold) ->
+                areTold ? saved : unavailable("the verdict log has yet to hear of its close"))
         .completeOnTimeout(
             unavailable("the control log has yet to record its close"),
             PATIENCE_S,
             TimeUnit.SECONDS);
+  }
+
+  private CompletableFuture<Boolean> tellWitnesses() {
+    return !isLocal() || isWitnessed
+        ? CompletableFuture.completedFuture(true)
+        : witnesses.tell(openEpoch()).thenApply(areTold -> isWitnessed = areTold);
   }
 
   private void closeIfDue() {
@@ -85,7 +114,7 @@ record RecordedClose(JournalReplica replica, Journal journal, JournalEnds ends) 
 
   /** As ledgers count. An earlier release may have let the journal go on past it. */
   private Optional<Long> lostClose() {
-    return ends.closedAt().stream()
+    return ends.closedAt(witnesses.closedAt()).stream()
         .filter(epoch -> epoch >= openEpoch() && !journal.savedHere().closed())
         .mapToObj(epoch -> replica.cluster.offset().external(epoch))
         .findAny();
