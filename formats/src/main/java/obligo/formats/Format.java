@@ -23,6 +23,9 @@ public enum Format {
   /** The file that says where a replica's log begins. */
   SNAPSHOT(Scope.STORED, 'S', 2),
 
+  /** The end of a snapshot, which says who wrote its last entry. */
+  SNAPSHOT_LEADER(Scope.STORED, 'I', 1),
+
   /** Ratis's log files, and how a command is cut into their entries. */
   RAFT_LOG(Scope.STORED, 'E', 1),
 

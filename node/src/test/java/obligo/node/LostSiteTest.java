@@ -387,7 +387,7 @@ class LostSiteTest {
     var local = Settings.DEFAULT.withJournal(JournalMode.LOCAL);
     try (var cluster = new LocalServers(folder, local, RULES).startAll()) {
       Path own = Path.of(cluster.deployment().process("b").data());
-      save(cluster, "{'node':'b','epoch':0,'more':true}");
+      save(cluster, "{'node':'b','epoch':0,'end':'more'}");
       cluster.stop("b");
       Folders.copy(own, folder.resolve("old"));
       cluster.start("b");

@@ -1,5 +1,6 @@
 package obligo.storage;
 
+import obligo.storage.disk.Snapshot;
 import static java.util.Objects.requireNonNull;
 import static obligo.storage.Cluster.await;
 import static obligo.storage.Journals.assertHolds;
@@ -185,7 +186,6 @@ class TooManyFaultsTest {
   }
 
   @Test
-  @KnownBug(value = "W43-rest", fails = "it is refused")
   void soIsOneWithTheSnapshotOfAnother() throws IOException {
     try (var one = trimmed(withOneEvent(1));
         var other = trimmed(withOneEvent(2))) {
@@ -197,6 +197,32 @@ class TooManyFaultsTest {
     }
   }
 
+  @Test
+  void aFollowerWithNothingButSuchASnapshotTakesNoEntries() throws IOException {
+    try (var other = trimmed(withOneEvent(2, 3));
+        var one = trimmed(withOneEvent(1, 3))) {
+      Snapshot own = snapshotAt(one);
+      Snapshot foreign = snapshotAt(other);
+      one.wipe(2);
+      // Terms and indexes can be the same in both.
+      Files.write(
+          Files.createDirectories(one.disk(2).resolve("journal-7")).resolve("snapshot"),
+          new Snapshot(own.last(), own.catalog(), foreign.state(), own.shelf(), foreign.leader())
+              .encode()
+              .toByteArray());
+
+      one.startAll();
+
+      await("it is refused", () -> one.store(2).unreadable().isDone());
+      assertThat(one.store(2).unreadable().join()).hasMessageContaining("laid over another");
+    }
+  }
+
+  private static Snapshot snapshotAt(Cluster<Journal> cluster) throws IOException {
+    return Snapshot.decode(Files.readAllBytes(cluster.files(0, "snapshot").getFirst()))
+        .orElseThrow();
+  }
+
   private static void assertIsRefused(Cluster<Journal> local) {
     local.start(0);
     await("it stops or leads", () -> local.store(0).unreadable().isDone() || local.termLed(0) > 0);
@@ -205,7 +231,7 @@ class TooManyFaultsTest {
 
   private static Cluster<Journal> trimmed(Cluster<Journal> local) {
     feed(local.startAll(), 2, 150);
-    Journals.view(local, 0).releaseBefore(60);
+    Journals.view(local, local.leader()).releaseBefore(60);
     feed(local, 150, 151);
     await("it has a snapshot", () -> !local.files(0, "snapshot").isEmpty());
     local.killAll();
@@ -216,7 +242,11 @@ class TooManyFaultsTest {
    * A local journal that is stopped. Its first file has that event, and its second the next epoch.
    */
   private Cluster<Journal> withOneEvent(int number) {
-    var cluster = Journals.cluster(root.resolve("history-" + number), 1).startAll();
+    return withOneEvent(number, 1);
+  }
+
+  private Cluster<Journal> withOneEvent(int number, int seats) {
+    var cluster = Journals.cluster(root.resolve("history-" + number), seats).startAll();
     var _ = Journals.send(cluster, List.of(Batch.sealed(0, Journals.events(number, 1))));
     cluster.killAll();
     feed(cluster.startAll(), 1, 2);

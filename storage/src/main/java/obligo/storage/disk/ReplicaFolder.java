@@ -223,7 +223,7 @@ public final class ReplicaFolder {
     remember(loaded);
     // The snapshot's name may not be durable yet, and the log that it replaces is about to go.
     DurableFiles.sync(root);
-    recoveredTerm = new Salvage(log, sealedLog, snapshot.last(), damaged, syncs).run();
+    recoveredTerm = new Salvage(log, sealedLog, snapshot, damaged, syncs).run();
     keepInArchive(snapshot.catalog()::keeps);
     shelf.keepOnly(snapshot.shelf());
     for (Path directory :

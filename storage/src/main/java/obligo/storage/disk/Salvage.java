@@ -39,21 +39,22 @@ final class Salvage {
   private final FileSyncs syncs;
   private long next;
   private long term;
-  private final LeaderChain leaders = new LeaderChain();
+  private final LeaderChain leaders;
   private final SegmentReader reader = new SegmentReader((entry, _) -> note(entry));
 
   Salvage(
       Path directory,
       Path sealed,
-      TermIndex snapshot,
+      Snapshot snapshot,
       ReplicaFolder.Damaged damaged,
       FileSyncs syncs) {
     this.directory = directory;
     this.sealed = sealed;
-    this.snapshot = snapshot;
+    this.snapshot = snapshot.last();
+    this.leaders = new LeaderChain(snapshot);
     this.damaged = damaged;
     this.syncs = syncs;
-    this.term = snapshot.getTerm();
+    this.term = snapshot.last().getTerm();
   }
 
   /** The log's files, oldest first. */
@@ -72,8 +73,11 @@ final class Salvage {
   long run() throws IOException {
     boolean intact = true;
     next = -1;
+    List<Path> replaced = new ArrayList<>();
     for (Path segment : wholeLog()) {
-      if (lastIn(segment) <= snapshot.getIndex() || Files.size(segment) == 0) {
+      if (lastIn(segment) <= snapshot.getIndex()) {
+        replaced.add(segment);
+      } else if (Files.size(segment) == 0) {
         Files.delete(segment);
       } else if (intact && followsOn(firstIn(segment))) {
         intact = keepIntactPart(segment);
@@ -81,6 +85,10 @@ final class Salvage {
         intact = false;
         damaged.setAside(segment);
       }
+    }
+    // Only now is it known that the snapshot is of this history.
+    for (Path segment : replaced) {
+      Files.delete(segment);
     }
     unsealWhatFollowsRatis();
     // The members never change, and this file has no checksum.
@@ -126,12 +134,10 @@ final class Salvage {
 
   private void note(LogEntryProto entry) {
     term = Math.max(term, entry.getTerm());
-    if (!leaders.add(entry)) {
-      throw mixed("entry " + entry.getIndex() + " of the log and those before it");
-    }
+    leaders.add(entry);
   }
 
-  private static UnreadableData mixed(String parts) {
+  static UnreadableData mixed(String parts) {
     return new UnreadableData(
         parts
             + " are of different times, so one copy of this folder was laid over another."

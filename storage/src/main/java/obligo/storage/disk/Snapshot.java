@@ -1,5 +1,6 @@
 package obligo.storage.disk;
 
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -21,12 +22,15 @@ import org.apache.ratis.server.protocol.TermIndex;
  * hold them.
  *
  * <pre>
- * file = checksum (8 bytes) header term (index + 1) catalog length state [shelves]
+ * file = checksum (8 bytes) header term (index + 1) catalog length state [shelves [header leader]]
  * </pre>
  *
  * The checksum stays as it is in every version, so that damage is never taken for another format.
+ *
+ * @param leader who wrote the last entry, as {@link LeaderChain} knows it
  */
-public record Snapshot(TermIndex last, Catalog catalog, ByteRope state, ShelfManifest shelf) {
+public record Snapshot(
+    TermIndex last, Catalog catalog, ByteRope state, ShelfManifest shelf, long leader) {
   /** Before the first entry. */
   public static final Snapshot NONE =
       new Snapshot(TermIndex.INITIAL_VALUE, Catalog.EMPTY, new byte[0]);
@@ -39,18 +43,30 @@ public record Snapshot(TermIndex last, Catalog catalog, ByteRope state, ShelfMan
     this(last, catalog, state, ShelfManifest.NONE);
   }
 
+  public Snapshot(TermIndex last, Catalog catalog, ByteRope state, ShelfManifest shelf) {
+    this(last, catalog, state, shelf, LeaderChain.UNKNOWN);
+  }
+
+  /** Ties it to the history that has this as its last entry. */
+  public Snapshot endingWith(LogEntryProto entry) {
+    return new Snapshot(last, catalog, state, shelf, LeaderChain.leaderOf(entry));
+  }
+
   public boolean isNone() {
     return last.getIndex() < 0;
   }
 
   Snapshot withoutState() {
-    return new Snapshot(last, catalog, NONE.state, shelf);
+    return new Snapshot(last, catalog, NONE.state, shelf, leader);
   }
 
   public ByteRope encode() {
     ByteRope body = new ByteRope().write(this::writeHead).addWithLength(state);
-    if (!shelf.equals(ShelfManifest.NONE)) {
+    if (!shelf.equals(ShelfManifest.NONE) || leader != LeaderChain.UNKNOWN) {
       body.write(shelf::write);
+    }
+    if (leader != LeaderChain.UNKNOWN) {
+      body.write(Format.SNAPSHOT_LEADER::writeHeader).write(out -> out.writeLong(leader));
     }
     CRC32C crc = new CRC32C();
     body.update(crc);
@@ -97,7 +113,13 @@ public record Snapshot(TermIndex last, Catalog catalog, ByteRope state, ShelfMan
         TermIndexes.read(in),
         Catalog.read(in),
         in.readRope(),
-        in.hasMore() ? ShelfManifest.read(in) : ShelfManifest.NONE);
+        in.hasMore() ? ShelfManifest.read(in) : ShelfManifest.NONE,
+        in.hasMore() ? readLeader(in) : LeaderChain.UNKNOWN);
+  }
+
+  private static long readLeader(ByteReader in) {
+    Format.SNAPSHOT_LEADER.readHeader(in);
+    return in.readLong();
   }
 
   private static long checksum(byte[] bytes, int from) {

@@ -33,7 +33,7 @@ final class Applier extends BaseStateMachine {
   private final ReplicaFolder disk;
   private final WholeLog log;
   private final Pieces pieces = new Pieces();
-  private final LeaderChain leaders = new LeaderChain();
+  private final LeaderChain leaders;
   private final ConcurrentNavigableMap<Long, CompletableFuture<Void>> awaited =
       new ConcurrentSkipListMap<>();
   private volatile @Nullable Thread applying;
@@ -44,6 +44,7 @@ final class Applier extends BaseStateMachine {
     this.machine = machine;
     this.disk = disk;
     this.log = log;
+    leaders = new LeaderChain(disk.snapshot());
     TermIndex last = log.beforeRatis();
     for (long index = log.snapshotEntry().getIndex() + 1; index <= last.getIndex(); index++) {
       try {
@@ -105,7 +106,7 @@ final class Applier extends BaseStateMachine {
   }
 
   private Pieces.@Nullable Command take(LogEntryProto entry) {
-    var _ = leaders.add(entry);
+    leaders.add(entry);
     return pieces.join(entry);
   }
 

@@ -1,5 +1,6 @@
 package obligo.storage.raft;
 
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -330,7 +331,9 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
   private void cut(Member running, Purger purger) throws IOException {
     Optional<Machine.Cut> cut = running.machine().dueCut();
     if (cut.isPresent()) {
-      disk.save(cut.get().snapshot());
+      Snapshot due = cut.get().snapshot();
+      LogEntryProto last = running.wholeLog().get(due.last().getIndex());
+      disk.save(last == null ? due : due.endingWith(last));
       isSnapshotDamaged = false;
       purger.allowThrough(cut.get().purgeThrough());
     }

@@ -51,6 +51,17 @@ class GoldenDiskTest {
   }
 
   @Test
+  void soIsOneThatNamesItsLeader() {
+    byte[] file =
+        new Snapshot(SNAPSHOT.last(), SNAPSHOT.catalog(), SNAPSHOT.state(), SNAPSHOT.shelf(), 4711)
+            .encode()
+            .toByteArray();
+    Golden.of(Format.SNAPSHOT_LEADER.id()).pin("snapshot", file);
+
+    assertThat(Snapshot.decode(file).orElseThrow().leader()).isEqualTo(4711);
+  }
+
+  @Test
   void aListOfTheArchiveIsWrittenAndReadAsItWas() throws IOException {
     var disk = new ReplicaFolder(root, GROUP);
     disk.recover();
