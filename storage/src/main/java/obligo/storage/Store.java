@@ -1,5 +1,9 @@
 package obligo.storage;
 
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Callable;
+import java.time.Duration;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -53,6 +57,7 @@ public final class Store implements AutoCloseable {
   private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
   private final Map<Integer, ReplicatedJournal> journals = new ConcurrentHashMap<>();
   private final CompletableFuture<UnreadableData> unreadable = new CompletableFuture<>();
+  private volatile boolean isAside;
 
   /** Throws {@link BadInput} if the directory cannot be written, or another process uses it. */
   public Store(Settings settings, Transport transport) {
@@ -159,6 +164,7 @@ public final class Store implements AutoCloseable {
     if (replicas.putIfAbsent(group.participant(), replica) != null) {
       throw new IllegalStateException(peers + " is open already");
     }
+    replica.setAside(isAside);
     T machines = front.apply(replica);
     replica
         .supervisor()
@@ -242,6 +248,28 @@ public final class Store implements AutoCloseable {
         replica.supervisor().giveUpOn(seat);
       }
     }
+  }
+
+  /**
+   * Has its replicas stand aside for a move, and returns whether the other seats then have all that
+   * was committed. If they have not by then, its replicas take part again.
+   */
+  public boolean depart(Duration patience) throws InterruptedException {
+    boolean hasLeft = false;
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Callable<Boolean>> departures =
+          replicas.values().stream().<Callable<Boolean>>map(it -> () -> it.depart(patience)).toList();
+      hasLeft = threads.invokeAll(departures).stream().allMatch(Future::resultNow);
+      return hasLeft;
+    } finally {
+      setAside(hasLeft);
+    }
+  }
+
+  /** Takes a {@link #depart} back, or takes it up again before any replica is opened. */
+  public void setAside(boolean aside) {
+    isAside = aside;
+    replicas.values().forEach(replica -> replica.setAside(aside));
   }
 
   @Override

@@ -1,5 +1,8 @@
 package obligo.storage;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import obligo.model.Batch;
 import static obligo.storage.Cluster.await;
 import static obligo.storage.Journals.assertHolds;
 import static obligo.storage.Journals.feed;
@@ -57,13 +60,52 @@ class RecoveryBarrierTest {
   }
 
   @Test
-  @KnownBug(value = "move-on-two", fails = "all that was saved")
-  void orIfThatStartsEmptyOnAnotherMachine() throws IOException {
+  @KnownBug(value = "two-bad-disks", fails = "all that was saved")
+  void orIfThatLosesItsDiskToo() throws IOException {
     try (var cluster = Journals.cluster(root, 3).startAll()) {
       rollBackOneOfTheTwoThatSaved(cluster);
       cluster.wipe(0);
       cluster.start(0);
       assertThat(position(cluster)).as("all that was saved").isEqualTo(savedUpTo(6));
+    }
+  }
+
+  @Test
+  void aReplicaDoesNotLeaveWhileOnlyOneOtherHasWhatItSaved() throws Exception {
+    try (var cluster = Journals.cluster(root, 3).startAll()) {
+      feed(cluster, 0, 3);
+      cluster.cutOff(2);
+      feed(cluster, 3, 6);
+
+      assertThat(cluster.store(0).depart(Duration.ofSeconds(1))).isFalse();
+
+      feed(cluster, 6, 9);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void whatAMovedReplicaSavedSurvivesABadDiskAtEitherOther(int bad) throws Exception {
+    try (var cluster = Journals.cluster(root, 3).startAll()) {
+      feed(cluster, 0, 3);
+      cluster.cutOff(2);
+      feed(cluster, 3, 6);
+      cluster.revive(2);
+      assertThat(cluster.store(0).depart(Cluster.PATIENCE)).isTrue();
+      feed(cluster, 6, 9);
+      // It helps with no commit, which would be on one disk once it has gone.
+      int follower = 3 - cluster.leader();
+      cluster.cutOff(follower);
+      Outcome alone =
+          cluster.at(3 - follower).append(List.of(Batch.sealed(9, Journals.events(9, 1)))).join();
+      assertThat(alone).isNotInstanceOf(Outcome.Saved.class);
+
+      cluster.killAll();
+      cluster.revive(follower);
+      cluster.wipe(0);
+      cluster.wipe(bad);
+
+      cluster.startAll().seats().forEach(seat -> assertHolds(cluster, seat, 0, 9));
     }
   }
 

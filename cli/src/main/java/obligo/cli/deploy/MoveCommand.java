@@ -86,7 +86,9 @@ public final class MoveCommand implements Subcommand {
     } else {
       Moves.requireNoLessSafe(before, after);
     }
-    OtherReplicas.requireSound(moved.stream().map(ProcessSpec::name).toList(), cluster);
+    List<String> leaving = moved.stream().map(ProcessSpec::name).toList();
+    OtherReplicas.requireSound(leaving, cluster);
+    new Departures(cluster).begin(leaving);
     Secrets.of(cluster.deployment()).certify(moved);
     DeploymentFile.write(after, folder.deploymentFile());
 
@@ -158,7 +160,7 @@ public final class MoveCommand implements Subcommand {
     System.err.printf(
         """
         Then copy %s to every machine: the old processes stop, and the new ones catch up.
-        Keep the old data folders until ./obligo status shows that they have.
+        Until then their replica sets run on two copies. Keep the old data folders until ./obligo status shows that they have.
         """,
         file);
   }

@@ -97,6 +97,7 @@ public final class Host implements AutoCloseable {
   private volatile @Nullable StandIns standIns;
   private volatile @Nullable Store store;
   private volatile @Nullable Backups backups;
+  private volatile @Nullable Moving moving;
   private volatile @Nullable ControlWitness witness;
 
   public Host(
@@ -215,6 +216,7 @@ public final class Host implements AutoCloseable {
     }
     Store opened = new Store(settings, lost.sparing(calls));
     store = opened;
+    moving = new Moving(opened, folder, replacements.ownGeneration());
     backups = new Backups(this, opened, folder, settings.reserveBytes());
     var _ = opened.unreadable().thenAccept(this::cannotRead);
     Transport callsAndSelf =
@@ -651,6 +653,11 @@ public final class Host implements AutoCloseable {
   /** Only once it is open. */
   public Backups backups() {
     return Objects.requireNonNull(backups);
+  }
+
+  /** Only once it is open. */
+  public Moving moving() {
+    return Objects.requireNonNull(moving);
   }
 
   public AlerterHeartbeat alerter() {

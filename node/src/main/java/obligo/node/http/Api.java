@@ -90,6 +90,10 @@ public final class Api {
                 OPERATOR,
                 (request, path) -> status.lost(request, path.group(1))),
             post(
+                "/v1/processes/([^/]+)/moving",
+                OPERATOR,
+                (request, path) -> status.standAside(request, path.group(1))),
+            post(
                 "/v1/sites/([^/]+)/lost",
                 OPERATOR,
                 (request, path) -> status.loseSite(request, path.group(1))),

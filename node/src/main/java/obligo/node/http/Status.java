@@ -131,6 +131,25 @@ final class Status {
     request.json("{}");
   }
 
+  void standAside(Request request, String process) throws IOException {
+    if (!process.equals(host.name())) {
+      throw Problem.badRequest("this process is " + host.name() + ", and speaks for no other");
+    }
+    try {
+      if ("true".equals(request.parameters().get("cancel"))) {
+        host.moving().cancel();
+      } else if (!host.moving().begin()) {
+        throw Problem.conflict("its other replicas did not both go on without it", null);
+      }
+    } catch (IOException e) {
+      throw Problem.conflict("it cannot note that on its disk: " + e, null);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw Problem.unavailable("it is stopping");
+    }
+    request.json("{}");
+  }
+
   void adoptDeployment(Request request) throws IOException {
     byte[] body = request.body(MOST_DEPLOYMENT_BYTES, "a deployment has at most 4 MiB");
     try {

@@ -72,6 +72,7 @@ public final class Peers {
   private final PeerBuilds builds = new PeerBuilds();
   private volatile long extraPatienceMs;
   private volatile int shunned = NOBODY;
+  private volatile boolean isAside;
 
   public Peers(Group group, Settings settings, Transport transport) {
     this.group = group;
@@ -138,6 +139,19 @@ public final class Peers {
     return shunned == other;
   }
 
+  /** The same for both others: see {@link Departure}. */
+  void setAside(boolean aside) {
+    isAside = aside;
+  }
+
+  boolean isAside() {
+    return isAside;
+  }
+
+  boolean blocks(Call call, int other) {
+    return call.decides() && (isAside || shuns(other));
+  }
+
   PeerBuilds builds() {
     return builds;
   }
@@ -174,9 +188,9 @@ public final class Peers {
   public CompletableFuture<ByteReader> send(int to, Call call, Consumer<ByteWriter> body) {
     ByteWriter out = request(group, call);
     body.accept(out);
-    if (call.decides() && shuns(to)) {
+    if (blocks(call, to)) {
       return CompletableFuture.failedFuture(
-          new IOException(this + " has pledged to do without seat " + to));
+          new IOException(this + " does without seat " + to));
     }
     return transport
         .call(group.seats().get(to), group.participant(), out.toByteArray())

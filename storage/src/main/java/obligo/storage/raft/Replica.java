@@ -113,12 +113,29 @@ public final class Replica implements AutoCloseable {
    * If the barrier holds its group up, or its archive is torn: why, and what an operator can do.
    */
   public Optional<String> whyHalted() {
+    if (peers.isAside()) {
+      return Optional.of(
+          "this process is being moved, and has left its work to the other replicas. Start its successor, or run './obligo move' again if that was interrupted");
+    }
     return supervisor
         .absences()
         .explanation()
         .or(supervisor.pledger()::explanation)
         .filter(_ -> status().leaderSeat().isEmpty())
         .or(supervisor::whyTorn);
+  }
+
+  /** See {@link Departure#run}. A replica that has no others stays as it is. */
+  public boolean depart(Duration patience) throws InterruptedException {
+    return peers.alone() || new Departure(this).run(patience);
+  }
+
+  /** Takes a departure back, or takes it up again after a restart. */
+  public void setAside(boolean aside) {
+    if (!peers.alone()) {
+      supervisor.setLeaving(aside);
+      peers.setAside(aside);
+    }
   }
 
   /** Completes once this replica has applied all that was committed before the call. */
@@ -173,7 +190,7 @@ public final class Replica implements AutoCloseable {
 
   private byte[] answer(Member member, int sender, Peers.Call call, ByteReader in)
       throws IOException, InterruptedException {
-    if (!member.isHealthy() || (call.decides() && peers.shuns(sender))) {
+    if (!member.isHealthy() || peers.blocks(call, sender)) {
       throw down();
     }
     Receiver receiver = new Receiver(member, peers, member.barrier(), sender);

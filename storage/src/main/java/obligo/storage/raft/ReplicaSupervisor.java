@@ -58,6 +58,7 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
   private volatile @Nullable Member member;
   private volatile Room room = Room.AMPLE;
   private volatile boolean isSnapshotDamaged;
+  private volatile boolean isLeaving;
   private String lastComplaint = "";
 
   ReplicaSupervisor(
@@ -99,9 +100,14 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
   /** A leader must have room, a quick disk, and a snapshot for any follower that is far behind. */
   boolean isFitToLead() {
     return isRoomy()
+        && !isLeaving
         && slowSync.get().isEmpty()
         && !isSnapshotDamaged
         && member().map(running -> running.machine().isWhole()).orElse(true);
+  }
+
+  void setLeaving(boolean leaving) {
+    isLeaving = leaving;
   }
 
   /** A follower is fetching the snapshot. Nothing else reads it while the replica runs. */
