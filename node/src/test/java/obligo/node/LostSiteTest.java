@@ -1,5 +1,6 @@
 package obligo.node;
 
+import java.util.Random;
 import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,7 +17,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import obligo.formats.Folders;
 import obligo.formats.Json;
-import obligo.golden.KnownBug;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.ProcessSpec;
@@ -260,9 +260,44 @@ class LostSiteTest {
   }
 
   @Test
-  @KnownBug(value = "stranded", fails = "Expected size: 6 but was: 5")
   void soIsOneThatItHadSealedBeforeTheLogHeardOfIt() throws IOException {
     assertThatASurvivorsLastMessageIsJudged(true);
+  }
+
+  /** The survivor has restarted, so it cannot tell which of its entries are committed. */
+  @Test
+  void soAreALedgersEventsOfSeveralPagesAndOfAnOpenEpoch() throws IOException {
+    var servers = new LocalServers(folder, Settings.DEFAULT, RULES + "event filler(text: string)");
+    var seats = Map.of("a", WEST, "b", List.of("b", "a", "c"));
+    try (LocalServers cluster = inThreeSites(servers, seats).startAll()) {
+      save(cluster, "{'node':'b','epoch':0,'events':[{'type':'ask','id':0},{'type':'reply','id':0}]}");
+      Await.until("the first is judged", () -> verdicts(cluster).size() == 1);
+      cluster.stopAtOnce(List.of("a", "log-1", "log-2"));
+      var random = new Random(1);
+      for (int at = 1; at <= 4; at++) {
+        String fillers =
+            random
+                .longs(40_000)
+                .mapToObj(",{'type':'filler','text':'%1$x%1$o'}"::formatted)
+                .collect(Collectors.joining());
+        save(
+            cluster,
+            "{'node':'b','epoch':%d,'end':'%s','events':[{'type':'ask','id':%1$d},{'type':'reply','id':%1$d}%s]}"
+                .formatted(at, at < 4 ? "seal" : "more", fillers));
+      }
+      cluster.stopAtOnce(List.of("b", "c", "log-0"));
+      OTHERS.forEach(cluster::start);
+      loseTheWest(cluster);
+      save(cluster, "{'node':'c','epoch':0,'through':9}");
+
+      Await.until("all are judged", () -> verdicts(cluster).size() == 5);
+      replaceTheWest(cluster, 1);
+      int last = askAt(cluster, "b", positionOf(cluster, "b"));
+      Await.until("b goes on", () -> verdicts(cluster).size() == 6);
+      assertThat(verdicts(cluster))
+          .containsExactlyInAnyOrder(
+              "b 0.0 met", "b 1.0 met", "b 2.0 met", "b 3.0 met", "b 4.0 met", "b " + last + ".0 broken");
+    }
   }
 
   private void assertThatASurvivorsLastMessageIsJudged(boolean isSealed) throws IOException {

@@ -48,6 +48,13 @@ public interface Journal {
   /** The position that a source saved with the end of an epoch. May wait for the disk. */
   Optional<byte[]> sourcePositionAt(long epoch) throws IOException;
 
+  /**
+   * For the only replica that is left, whose whole log the next leader will commit: its batches
+   * from that epoch on, one after another as they are stored. Once it has so many bytes, it stops
+   * at the end of an epoch. It waits for the disk.
+   */
+  byte[] survivingBatches(long fromEpoch, int enoughBytes) throws IOException;
+
   /** As far as this replica has applied it. */
   Recovery recovery();
 

@@ -1,5 +1,7 @@
 package obligo.node.host;
 
+import obligo.storage.journal.Batches;
+import obligo.model.DelayedEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -8,12 +10,17 @@ import obligo.model.Batch;
 import obligo.model.Position;
 import obligo.model.SavedEpochs;
 
-/** What a {@link StandIn}'s monitor reads: one gap, which grows. It is kept nowhere. */
+/**
+ * What a {@link StandIn}'s monitor reads: one gap, which grows, around any {@link SurvivingEpochs}.
+ * It is kept nowhere.
+ */
 final class GapJournal implements SavedEpochs {
   private final long first;
   private final Inbox inbox;
   private volatile long next;
   private volatile boolean isClosed;
+  private volatile List<Batch> surviving = List.of();
+  private volatile long survivingFrom = Long.MAX_VALUE;
 
   GapJournal(long firstEpoch, Inbox inbox) {
     first = firstEpoch;
@@ -36,6 +43,26 @@ final class GapJournal implements SavedEpochs {
               Math.min(through, at.epoch() + BatchLimits.MAX_THROUGH_EPOCHS)));
     }
     return batches;
+  }
+
+  /**
+   * Takes the epochs of these batches from that one on, before it has grown. One that they leave
+   * open ends as a gap. Returns the epoch after them.
+   */
+  long take(List<Batch> batches, long from) {
+    List<Batch> whole = new ArrayList<>(batches);
+    if (whole.isEmpty()) {
+      return from;
+    }
+    Position end = whole.getLast().next();
+    if (end.offset() > 0) {
+      whole.add(gap(end.epoch(), end.offset(), end.epoch()));
+    }
+    long after = whole.getLast().next().epoch();
+    whole.removeIf(batch -> batch.epoch() >= after);
+    surviving = whole;
+    survivingFrom = from;
+    return Math.max(from, after);
   }
 
   void growTo(long end) {
@@ -69,7 +96,19 @@ final class GapJournal implements SavedEpochs {
 
   @Override
   public Batch read(long epoch) {
-    return gap(epoch, 0, next - 1);
+    if (epoch < survivingFrom) {
+      return gap(epoch, 0, Math.min(next, survivingFrom) - 1);
+    }
+    List<Batch> saved = Batches.of(epoch, surviving);
+    return saved.isEmpty() ? gap(epoch, 0, next - 1) : Batches.join(epoch, saved);
+  }
+
+  @Override
+  public List<DelayedEvent> delayedAfter(long epoch) {
+    return surviving.stream()
+        .filter(batch -> batch.epoch() > epoch && batch.epoch() >= survivingFrom)
+        .flatMap(batch -> batch.delayed().stream())
+        .toList();
   }
 
   @Override

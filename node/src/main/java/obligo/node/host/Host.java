@@ -266,7 +266,8 @@ public final class Host implements AutoCloseable {
                     opened,
                     heap,
                     wires.computeIfAbsent(seat, packets::wire),
-                    new JournalEnds(seat.participant(), cluster.seats(), lost, callsAndSelf)));
+                    new JournalEnds(seat.participant(), cluster.seats(), lost, callsAndSelf),
+                    () -> new SurvivingEpochs(cluster, seat.participant(), lost, callsAndSelf)));
     lost.names().forEach(opened::giveUpOn);
   }
 
@@ -338,6 +339,9 @@ public final class Host implements AutoCloseable {
     }
     if (JournalEnds.takes(request)) {
       return JournalEnds.serve(caller, request, cluster.seats(), control.replica());
+    }
+    if (SurvivorCalls.takes(request)) {
+      return SurvivorCalls.serve(caller, request, this::journal, lost);
     }
     if (CloseWitnesses.takes(request)) {
       return CloseWitnesses.serve(

@@ -144,6 +144,11 @@ public final class JournalReplica extends Replica {
     }
   }
 
+  /** See {@link Journal#survivingBatches}. */
+  byte[] survivingBatches(long fromEpoch, int enoughBytes) throws IOException {
+    return journal.survivingBatches(fromEpoch, enoughBytes);
+  }
+
   /** The control log has declared these events, which its monitor may not have heard. */
   public void noteDeclared(Schema schema) {
     declared = schema;

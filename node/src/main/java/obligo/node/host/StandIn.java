@@ -1,5 +1,6 @@
 package obligo.node.host;
 
+import java.util.function.Supplier;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -20,17 +21,39 @@ import org.jspecify.annotations.Nullable;
 /**
  * The monitor of a node whose journal is lost with its site. It runs where the node's partition is
  * led, and takes every epoch of the node for a gap. So what needs the node becomes {@code
- * undecided} and does not stay open, and the other journals can be trimmed.
+ * undecided} and does not stay open, and the other journals can be trimmed. Only the {@link
+ * SurvivingEpochs} are judged as they were saved.
  */
 final class StandIn extends Replica {
   private static final String LOST =
       "its journal is lost with its site, so its epochs count as a gap. Replace the site's machines"
           + " to have it take events again";
 
+  private static final String LOST_BUT_FOR_A_COPY =
+      "its journal is lost with its site, but for the copy at %s, which must run until its last"
+          + " epochs are judged. Later ones then count as a gap";
+
   private final PartitionReplica partition;
   private final NodeMonitors core;
   private final JournalEnds ends;
-  private volatile @Nullable GapJournal journal;
+  private volatile @Nullable Life life;
+  private volatile boolean isSpent;
+
+  /** What belongs to one of its monitors. */
+  private static final class Life {
+    final GapJournal journal;
+    final SurvivingEpochs surviving;
+
+    /** The epoch after the surviving ones that the journal has taken, as ledgers count. */
+    OptionalLong takenBefore = OptionalLong.empty();
+
+    volatile boolean hasJudgedThem;
+
+    Life(GapJournal journal, SurvivingEpochs surviving) {
+      this.journal = journal;
+      this.surviving = surviving;
+    }
+  }
 
   StandIn(
       Address address,
@@ -39,7 +62,8 @@ final class StandIn extends Replica {
       Store store,
       ProcessHeap heap,
       Wire wire,
-      JournalEnds ends) {
+      JournalEnds ends,
+      Supplier<SurvivingEpochs> surviving) {
     super(partition.cluster, address, tuning, store, heap);
     this.partition = partition;
     this.ends = ends;
@@ -48,7 +72,7 @@ final class StandIn extends Replica {
     monitors.start(
         (term, inbox) -> {
           var gap = new GapJournal(cluster.offset().firstEpoch(), inbox);
-          journal = gap;
+          life = new Life(gap, surviving.get());
           return core.start(term, inbox, cluster.offset().internal(gap));
         });
     monitors.gained(0);
@@ -61,17 +85,48 @@ final class StandIn extends Replica {
 
   /** Its monitor tells others of what it reads, so it reads only what the log has committed. */
   private long growTowards(long present) {
-    if (core.standing().filter(heard -> ends.recordLoss(heard.nextEpoch())).isEmpty()) {
+    Life own = Objects.requireNonNull(life);
+    if (core.standing()
+        .filter(heard -> judgeSurvivingEpochs(own, heard.nextEpoch()))
+        .filter(heard -> ends.recordLoss(heard.nextEpoch()))
+        .isEmpty()) {
       return 0;
     }
     OptionalLong closedAt = ends.closedAt();
     long logged = core.logGapBefore(closedAt.orElse(present));
-    GapJournal gap = Objects.requireNonNull(journal);
+    GapJournal gap = own.journal;
     gap.growTo(cluster.offset().external(logged));
     if (closedAt.isPresent() && logged >= closedAt.getAsLong()) {
       gap.close();
     }
     return logged;
+  }
+
+  /** Returns whether the log has the instances of them all. Each call takes the next step. */
+  private boolean judgeSurvivingEpochs(Life own, long unlogged) {
+    // The loss is recorded only after them, so a later stand-in does not need the survivor.
+    if (own.hasJudgedThem || (ends.read() && ends.lostFrom().isPresent())) {
+      own.hasJudgedThem = true;
+      return true;
+    }
+    long from = cluster.offset().external(unlogged);
+    Optional<SurvivingEpochs.Page> page = own.surviving.from(from);
+    if (page.isEmpty()) {
+      return false;
+    } else if (own.takenBefore.isEmpty()) {
+      own.takenBefore = OptionalLong.of(own.journal.take(page.get().batches(), from));
+      own.journal.growTo(own.takenBefore.getAsLong());
+    }
+    boolean isLogged =
+        cluster.offset().external(core.logGapBefore(0)) >= own.takenBefore.getAsLong();
+    isSpent = isLogged && !page.get().isLast();
+    own.hasJudgedThem = isLogged && page.get().isLast();
+    return own.hasJudgedThem;
+  }
+
+  /** Whether a fresh stand-in must take its place, to read on. */
+  boolean isSpent() {
+    return isSpent;
   }
 
   /** Only the partition's leader may outrank the lease of the lost journal, or of a stand-in. */
@@ -93,7 +148,12 @@ final class StandIn extends Replica {
 
   @Override
   Optional<String> whyHalted() {
-    return Optional.of(LOST);
+    return Optional.of(
+        Optional.ofNullable(life)
+            .filter(own -> !own.hasJudgedThem)
+            .flatMap(own -> own.surviving.survivor())
+            .map(LOST_BUT_FOR_A_COPY::formatted)
+            .orElse(LOST));
   }
 
   @Override
@@ -103,7 +163,7 @@ final class StandIn extends Replica {
 
   @Override
   CompletableFuture<Optional<Lead>> lead(Depth depth) {
-    long next = Optional.ofNullable(journal).map(GapJournal::next).orElse(0L);
+    long next = Optional.ofNullable(life).map(own -> own.journal.next()).orElse(0L);
     return monitors.ask(
         monitor -> describe(monitor.status(), new Position(next, 0), next - 1, false), PATIENCE);
   }

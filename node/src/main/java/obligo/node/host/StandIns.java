@@ -122,7 +122,8 @@ final class StandIns implements AutoCloseable {
   }
 
   private void review(int node, PartitionReplica partition) {
-    if (partition.leading() && isLost(node)) {
+    boolean isSpent = Optional.ofNullable(running.get(node)).filter(StandIn::isSpent).isPresent();
+    if (partition.leading() && isLost(node) && !isSpent) {
       running.computeIfAbsent(
           node, _ -> factory.apply(new Address(node, partition.address.replica()), partition));
     } else {

@@ -1,5 +1,6 @@
 package obligo.storage.journal;
 
+import obligo.model.Position;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -260,6 +261,17 @@ final class JournalMachine implements Machine {
         JournalCommand.postOf(command.bytes()).ifPresent(reader);
       }
     }
+  }
+
+  /** An entry that begins a command, and before which no command speaks of that epoch. */
+  long entryBefore(long epoch) throws IOException {
+    synchronized (this) {
+      if (epoch > frontier.next().epoch() || frontier.next().equals(new Position(epoch, 0))) {
+        return lastCommand == null ? 0 : lastCommand.last() + 1;
+      }
+    }
+    List<Entry> entries = entriesOf(Math.max(epoch, first()));
+    return entries.isEmpty() ? 0 : entries.getFirst().span().first();
   }
 
   Reader reader() {

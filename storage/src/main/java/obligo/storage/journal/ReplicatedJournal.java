@@ -1,5 +1,6 @@
 package obligo.storage.journal;
 
+import obligo.formats.ByteWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -196,6 +197,25 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
   @Override
   public Optional<byte[]> sourcePositionAt(long epoch) throws IOException {
     return machine.sourcePositionAt(epoch);
+  }
+
+  @Override
+  public byte[] survivingBatches(long fromEpoch, int enoughBytes) throws IOException {
+    var out = new ByteWriter();
+    replica.readLogFrom(
+        machine.entryBefore(fromEpoch),
+        command -> {
+          byte[] bytes = command.bytes();
+          Optional<JournalCommand.Reach> reach =
+              JournalCommand.reachOf(bytes).filter(it -> it.through() >= fromEpoch);
+          if (reach.isEmpty()) {
+            return true;
+          }
+          int start = JournalCommand.atBatches(bytes).position();
+          out.writeRaw(bytes, start, bytes.length - start);
+          return out.size() < enoughBytes || reach.get().after().next().offset() > 0;
+        });
+    return out.toByteArray();
   }
 
   @Override

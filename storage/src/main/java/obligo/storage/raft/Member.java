@@ -1,5 +1,6 @@
 package obligo.storage.raft;
 
+import java.util.function.Predicate;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -399,15 +400,19 @@ public final class Member implements AutoCloseable {
   }
 
   private List<Pieces.Command> readCommands(Pieces.Span span) throws IOException {
-    Pieces pieces = new Pieces();
     List<Pieces.Command> commands = new ArrayList<>();
-    for (long index = span.first(); index <= span.last(); index++) {
+    readWhile(span.first(), span.last(), commands::add);
+    return commands;
+  }
+
+  void readWhile(long first, long last, Predicate<Pieces.Command> wantsMore) throws IOException {
+    Pieces pieces = new Pieces();
+    for (long index = first; index <= last; index++) {
       Pieces.Command command = pieces.join(readEntry(index));
-      if (command != null && command.bytes().length > 0) {
-        commands.add(command);
+      if (command != null && command.bytes().length > 0 && !wantsMore.test(command)) {
+        return;
       }
     }
-    return commands;
   }
 
   private LogEntryProto readEntry(long index) throws IOException {

@@ -1,5 +1,7 @@
 package obligo.storage.raft;
 
+import obligo.storage.disk.Pieces;
+import java.util.function.Predicate;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -123,6 +125,16 @@ public final class Replica implements AutoCloseable {
         .or(supervisor.pledger()::explanation)
         .filter(_ -> status().leaderSeat().isEmpty())
         .or(supervisor::whyTorn);
+  }
+
+  /**
+   * Reads the log from the command that begins at that entry, or else from the snapshot, whether or
+   * not it is committed.
+   */
+  public void readLogFrom(long index, Predicate<Pieces.Command> wantsMore) throws IOException {
+    Member member = supervisor.member().orElseThrow(this::down);
+    long first = Math.max(index, disk.snapshot().last().getIndex() + 1);
+    member.readWhile(first, member.lastEntry().getIndex(), wantsMore);
   }
 
   /** See {@link Departure#run}. A replica that has no others stays as it is. */
