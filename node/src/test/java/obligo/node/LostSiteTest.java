@@ -267,7 +267,7 @@ class LostSiteTest {
   /** The survivor has restarted, so it cannot tell which of its entries are committed. */
   @Test
   void soAreALedgersEventsOfSeveralPagesAndOfAnOpenEpoch() throws IOException {
-    var servers = new LocalServers(folder, Settings.DEFAULT, RULES + "event filler(text: string)");
+    var servers = new LocalServers(folder, Settings.DEFAULT, RULES + "event filler(text: text)");
     var seats = Map.of("a", WEST, "b", List.of("b", "a", "c"));
     try (LocalServers cluster = inThreeSites(servers, seats).startAll()) {
       save(cluster, "{'node':'b','epoch':0,'events':[{'type':'ask','id':0},{'type':'reply','id':0}]}");

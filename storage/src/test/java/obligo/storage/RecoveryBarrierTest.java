@@ -2,7 +2,6 @@ package obligo.storage;
 
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
-import obligo.model.Batch;
 import static obligo.storage.Cluster.await;
 import static obligo.storage.Journals.assertHolds;
 import static obligo.storage.Journals.feed;
@@ -97,7 +96,7 @@ class RecoveryBarrierTest {
       int follower = 3 - cluster.leader();
       cluster.cutOff(follower);
       Outcome alone =
-          cluster.at(3 - follower).append(List.of(Batch.sealed(9, Journals.events(9, 1)))).join();
+          cluster.at(3 - follower).append(List.of(Journals.epoch(9))).join();
       assertThat(alone).isNotInstanceOf(Outcome.Saved.class);
 
       cluster.killAll();
@@ -105,7 +104,8 @@ class RecoveryBarrierTest {
       cluster.wipe(0);
       cluster.wipe(bad);
 
-      cluster.startAll().seats().forEach(seat -> assertHolds(cluster, seat, 0, 9));
+      feed(cluster.startAll(), 9, 10);
+      cluster.seats().forEach(seat -> assertHolds(cluster, seat, 0, 10));
     }
   }
 
