@@ -530,14 +530,21 @@ paths:
         "200": {description: Noted., content: {application/json: {schema: {type: object, properties: {}}}}}
         4XX: {$ref: "#/components/responses/Refused"}
 
-  /v1/processes/{process}/moving:
+  /v1/process/moving:
     post:
       operationId: standAside
       summary: Have this process leave its work to the other replicas, as `./obligo move` does first. It answers 200 once those have all that it helped to save.
       x-role: operator
-      parameters:
-        - {name: process, in: path, required: true, schema: {type: string}, example: a}
-        - {name: cancel, in: query, description: Have it take part again., schema: {type: boolean}, example: true}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [moving]
+              properties:
+                moving: {type: boolean, description: With false it takes part again.}
+            example: {moving: false}
       responses:
         "200": {description: Done., content: {application/json: {schema: {type: object, properties: {}}}}}
         "503": {$ref: "#/components/responses/Later"}

@@ -30,7 +30,7 @@ record Departures(Connection cluster) {
       }
       asked.add(process);
       try {
-        post(process, "");
+        post(process, true);
       } catch (Refused | Unavailable e) {
         asked.forEach(this::cancel);
         throw new BadInput(
@@ -42,7 +42,7 @@ record Departures(Connection cluster) {
 
   private void cancel(ProcessSpec process) {
     try {
-      post(process, "?cancel=true");
+      post(process, false);
     } catch (Refused | Unavailable e) {
       System.err.printf(
           "%s may stand aside until this command has been repeated: %s%n",
@@ -50,9 +50,9 @@ record Departures(Connection cluster) {
     }
   }
 
-  private void post(ProcessSpec process, String query) {
+  private void post(ProcessSpec process, boolean isMoving) {
     var _ =
         new Operator(cluster.only(process).withPatience(PATIENCE))
-            .post("/v1/processes/" + process.name() + "/moving" + query, "{}");
+            .post("/v1/process/moving", "{\"moving\": " + isMoving + "}");
   }
 }

@@ -89,10 +89,7 @@ public final class Api {
                 "/v1/processes/([^/]+)/lost",
                 OPERATOR,
                 (request, path) -> status.lost(request, path.group(1))),
-            post(
-                "/v1/processes/([^/]+)/moving",
-                OPERATOR,
-                (request, path) -> status.standAside(request, path.group(1))),
+            post("/v1/process/moving", OPERATOR, (request, _) -> status.standAside(request)),
             post(
                 "/v1/sites/([^/]+)/lost",
                 OPERATOR,

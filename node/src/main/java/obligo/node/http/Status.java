@@ -1,5 +1,6 @@
 package obligo.node.http;
 
+import obligo.formats.Json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -131,12 +132,11 @@ final class Status {
     request.json("{}");
   }
 
-  void standAside(Request request, String process) throws IOException {
-    if (!process.equals(host.name())) {
-      throw Problem.badRequest("this process is " + host.name() + ", and speaks for no other");
-    }
+  void standAside(Request request) throws IOException {
+    String body = new String(request.body(100, "this takes only {\"moving\": true}"), UTF_8);
+    boolean isMoving = Json.parse(body).get("moving").bool();
     try {
-      if ("true".equals(request.parameters().get("cancel"))) {
+      if (!isMoving) {
         host.moving().cancel();
       } else if (!host.moving().begin()) {
         throw Problem.conflict("its other replicas did not both go on without it", null);
