@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(100)
 class RestoredRulesTest {
-  private static final Settings LOCAL = Settings.DEFAULT.withJournal(JournalMode.LOCAL).withCore(obligo.engine.Core.NEW);
+  private static final Settings LOCAL = Settings.DEFAULT.withJournal(JournalMode.LOCAL);
 
   @TempDir Path folder;
   private int restores;
