@@ -162,6 +162,6 @@ final class BackupSession {
     return isPartition(group)
         ? host.partition(host.cluster().layout().partitionOf(group))
             .flatMap(PartitionReplica::awaitWhyUnfit)
-        : host.journal(group).flatMap(JournalReplica::whyUnsound);
+        : host.journal(group).flatMap(journal -> journal.review().refusal());
   }
 }

@@ -18,9 +18,6 @@ import obligo.storage.Recovery;
  * it gives no position and takes no gap, by which a ledger would go on past a loss unseen.
  */
 final class JournalLoss {
-  static final String UNCHECKED =
-      "it has just started, and is asking the verdict log how far it had come. If that lasts, ./obligo status says why";
-
   /** The log usually answers within this, and a loss is then found before anything is added. */
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 

@@ -82,6 +82,8 @@ public final class JournalReplica extends Replica {
   private volatile long sendingUntilMs;
   private volatile @Nullable Schema declared;
   private volatile @Nullable SavedEpochs epochs;
+  private final Object reviewing = new Object();
+  private JournalState state = new JournalState.Starting();
   private Position counted = Position.START;
   private long countedTerm = -1;
   private long events;
@@ -193,10 +195,11 @@ public final class JournalReplica extends Replica {
 
   /** Saves all of the batches or none, unless the monitor is overloaded. */
   public CompletableFuture<Outcome> append(List<Batch> more, Schema schema) {
-    Optional<String> doubt = whyUnsound();
-    boolean isUnchecked = doubt.filter(JournalLoss.UNCHECKED::equals).isPresent();
-    if (doubt.isPresent() && !(isUnchecked && loss.takesUnchecked(more, System.nanoTime()))) {
-      return unavailable(doubt.get());
+    JournalState now = review();
+    boolean isAdmitted =
+        now instanceof JournalState.Unchecked && loss.takesUnchecked(more, System.nanoTime());
+    if (now instanceof JournalState.Refusing refusing && !isAdmitted) {
+      return unavailable(refusing.why());
     }
     Optional<Outcome> pastTheClose = close.refusal(more);
     if (pastTheClose.isPresent()) {
@@ -228,8 +231,8 @@ public final class JournalReplica extends Replica {
               } else if (lacksTheRules && UnheardRules.restsOnThem(outcome)) {
                 return new Outcome.Unavailable(name() + ": " + UnheardRules.WHY);
               }
-              return isUnchecked && outcome instanceof Outcome.Refused
-                  ? new Outcome.Unavailable(name() + ": " + JournalLoss.UNCHECKED)
+              return now instanceof JournalState.Unchecked unchecked && outcome instanceof Outcome.Refused
+                  ? new Outcome.Unavailable(name() + ": " + unchecked.why())
                   : outcome;
             })
         .thenCompose(
@@ -305,7 +308,7 @@ public final class JournalReplica extends Replica {
               }
               fieldsNote.tend(AddedTypes.digestOfFields(schema), this::firstEpochNotHeld);
             });
-    var _ = whyUnsound();
+    var _ = review();
     journal.askLeaderIfChecked();
     closeIfRetiredAndSilent();
     if (!leading()) {
@@ -333,7 +336,7 @@ public final class JournalReplica extends Replica {
         !saved.closed()
             && leading()
             && rules.hasRetired(name())
-            && whyUnsound().isEmpty()
+            && review() instanceof JournalState.Sound
             && !refusals.takeAskedToRetry()
             && (source.isEmpty() || sourceStatus().filter(SourceStatus::stalled).isPresent());
     if (retirement.isDue(silenceCounts, saved.next(), System.nanoTime())
@@ -379,32 +382,36 @@ public final class JournalReplica extends Replica {
   }
 
   public CompletableFuture<Outcome> position() {
-    return whyUnsound().map(this::unavailable).orElseGet(journal::position);
+    return review().refusal().map(this::unavailable).orElseGet(journal::position);
   }
 
   private CompletableFuture<Outcome> unavailable(String why) {
     return CompletableFuture.completedFuture(new Outcome.Unavailable(name() + ": " + why));
   }
 
-  /** Why it may not answer: it has {@linkplain JournalLoss lost epochs}, or cannot tell yet. */
-  Optional<String> whyUnsound() {
-    Optional<String> handover = stepAfterStandIn();
-    if (handover.isPresent()) {
-      return handover;
+  /** Takes any step that is due towards serving, and returns the state that it is then in. */
+  JournalState review() {
+    synchronized (reviewing) {
+      Optional<String> handover = stepAfterStandIn();
+      boolean isElected = isElected();
+      Optional<String> lost =
+          handover.isEmpty() && isElected && !isLocal() ? checkAgainstTheLog() : Optional.empty();
+      state =
+          state.moveTo(JournalState.of(handover, isElected, lost, isLocal() || journal.isChecked()));
+      return state;
     }
-    if (isLocal() || !isElected()) {
-      return Optional.empty();
-    }
+  }
+
+  /** Says what is lost, or else marks the journal as checked once the log has spoken. */
+  private Optional<String> checkAgainstTheLog() {
     loss.noteLead(System.nanoTime());
     Optional<Standing> heard = core.standing().filter(_ -> leading());
     Optional<String> lost = heard.flatMap(this::lostBy).flatMap(loss::explanation);
     // A successor trusts a checked journal's note of the added fields, which a loss may have taken.
-    if (heard.isPresent()
-        && lost.isEmpty()
-        && (journal.isChecked() || hasNotedFieldsOf(heard.get()))) {
+    if (heard.isPresent() && lost.isEmpty() && !journal.isChecked() && hasNotedFieldsOf(heard.get())) {
       journal.markChecked();
     }
-    return lost.or(() -> Optional.of(JournalLoss.UNCHECKED).filter(_ -> !journal.isChecked()));
+    return lost;
   }
 
   /**
@@ -473,7 +480,7 @@ public final class JournalReplica extends Replica {
       LOG.warn("An operator lets {} go on, though it has lost {}", name(), lost.get());
     }
     boolean awaitsALeader = !isLocal() && !journal.isChecked() && status().leaderSeat().isEmpty();
-    return (awaitsALeader ? Optional.of("its journal has no leader yet") : whyUnsound())
+    return (awaitsALeader ? Optional.of("its journal has no leader yet") : review().refusal())
         .map(why -> name() + ": " + why);
   }
 

@@ -107,7 +107,7 @@ final class RecordedClose {
     if (lostClose().equals(Optional.of(next.epoch()))
         && replica.knowsTheRules()
         && replica.lostEpochs().isEmpty()
-        && replica.whyUnsound().isEmpty()) {
+        && replica.review() instanceof JournalState.Sound) {
       var _ = journal.append(List.of(Batch.closing(next)));
     }
   }

@@ -69,13 +69,13 @@ record SourceTerms(
     @Override
     public Optional<String> whyNotReady() {
       return replica.knowsTheRules()
-          ? replica.whyUnsound()
+          ? replica.review().refusal()
           : Optional.of("its monitor has not heard from the verdict log");
     }
 
     @Override
     public Optional<String> whyInDoubt() {
-      return replica.whyUnsound();
+      return replica.review().refusal();
     }
 
     @Override
