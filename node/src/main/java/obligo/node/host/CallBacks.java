@@ -17,16 +17,11 @@ import obligo.storage.Transport;
  * </pre>
  */
 final class CallBacks {
-  /** Stands where a call between replicas has the number of its group. */
-  private static final int TAG = ControlLog.GROUP - 7;
+  private static final int TAG = CallKind.CALL_BACK.tag();
 
   private static final int PATIENCE_MS = 2_000;
 
   private CallBacks() {}
-
-  static boolean takes(byte[] request) {
-    return ControlCalls.beginsWith(TAG, request);
-  }
 
   static void ask(Transport transport, String peer) {
     var out = new ByteWriter();

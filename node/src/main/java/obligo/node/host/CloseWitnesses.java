@@ -30,8 +30,7 @@ import obligo.storage.Transport;
  * </pre>
  */
 final class CloseWitnesses {
-  /** Stands where a call between replicas has the number of its group. */
-  private static final int TAG = ControlLog.GROUP - 8;
+  private static final int TAG = CallKind.CLOSE_WITNESS.tag();
 
   private static final int PATIENCE_MS = 2_000;
   private static final long NONE = -1;
@@ -87,10 +86,6 @@ final class CloseWitnesses {
                   });
     }
     return done.completeOnTimeout(false, PATIENCE_MS, TimeUnit.MILLISECONDS);
-  }
-
-  static boolean takes(byte[] request) {
-    return ControlCalls.beginsWith(TAG, request);
   }
 
   /** Never blocks. The folder is this process's data folder. */

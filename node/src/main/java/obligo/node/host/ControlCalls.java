@@ -2,7 +2,6 @@ package obligo.node.host;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -37,8 +36,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class ControlCalls {
-  /** Stands where a call between replicas has the number of its group. */
-  private static final int TAG = ControlLog.GROUP - 1;
+  private static final int TAG = CallKind.CONTROL.tag();
 
   /** The leader may keep an answer back for as long as lies between two reports. */
   private static final int PATIENCE_MS = 2 * PartitionReport.EVERY_MS;
@@ -83,18 +81,6 @@ final class ControlCalls {
 
   Optional<ControlReplica> replica() {
     return Optional.ofNullable(replica);
-  }
-
-  static boolean takes(byte[] request) {
-    return beginsWith(TAG, request);
-  }
-
-  static boolean beginsWith(int tag, byte[] request) {
-    var out = new ByteWriter();
-    out.writeVarint(tag);
-    int length = out.size();
-    return request.length > length
-        && Arrays.equals(request, 0, length, out.toByteArray(), 0, length);
   }
 
   /** The link of a hub that runs on that thread. */
@@ -151,7 +137,7 @@ final class ControlCalls {
     }
   }
 
-  /** Answers a request that it {@link #takes}. Never blocks. */
+  /** Never blocks. */
   CompletableFuture<byte[]> serve(String caller, byte[] request) {
     try {
       var in = new ByteReader(request);

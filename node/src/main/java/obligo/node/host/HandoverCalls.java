@@ -17,16 +17,11 @@ import obligo.storage.Transport;
  * </pre>
  */
 final class HandoverCalls {
-  /** Stands where a call between replicas has the number of its group. */
-  private static final int TAG = ControlLog.GROUP - 2;
+  private static final int TAG = CallKind.HANDOVER.tag();
 
   private static final int PATIENCE_MS = 2_000;
 
   private HandoverCalls() {}
-
-  static boolean takes(byte[] request) {
-    return ControlCalls.beginsWith(TAG, request);
-  }
 
   static CompletableFuture<byte[]> ask(
       Transport transport, String seat, int node, int generations) {

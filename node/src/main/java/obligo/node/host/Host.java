@@ -319,41 +319,27 @@ public final class Host implements AutoCloseable {
 
   private CompletableFuture<byte[]> serve(
       String caller, byte[] request, Store opened, SourceTime time) {
-    if (OriginCalls.takes(request)) {
-      return OriginCalls.serve(request, time);
-    }
-    if (CallBacks.takes(request)) {
-      return CallBacks.serve(caller, monitoring);
-    }
-    if (SilenceCalls.takes(request)) {
-      return silences.serve(request);
-    }
-    if (ClockCalls.takes(request)) {
-      return clockCalls.serve();
-    }
-    if (RollCall.takes(request)) {
-      ControlWitness own = witness;
-      return own == null
-          ? CompletableFuture.failedFuture(new IOException("it is starting"))
-          : RollCall.serve(caller, request, own);
-    }
-    if (JournalEnds.takes(request)) {
-      return JournalEnds.serve(caller, request, cluster.seats(), control.replica());
-    }
-    if (SurvivorCalls.takes(request)) {
-      return SurvivorCalls.serve(caller, request, this::journal, lost);
-    }
-    if (CloseWitnesses.takes(request)) {
-      return CloseWitnesses.serve(
-          caller, request, cluster.seats(), Path.of(directory.process(name).data()));
-    }
-    StandIns own = standIns;
-    if (own != null && HandoverCalls.takes(request)) {
-      return HandoverCalls.serve(request, own);
-    }
-    return ControlCalls.takes(request)
-        ? control.serve(caller, request)
-        : opened.serve(caller, request);
+    ControlWitness ownWitness = witness;
+    StandIns ownStandIns = standIns;
+    return switch (CallKind.of(request)) {
+      case REPLICA -> opened.serve(caller, request);
+      case CONTROL -> control.serve(caller, request);
+      case HANDOVER -> ownStandIns == null ? starting() : HandoverCalls.serve(request, ownStandIns);
+      case CLOCK -> clockCalls.serve();
+      case ROLL_CALL -> ownWitness == null ? starting() : RollCall.serve(caller, request, ownWitness);
+      case JOURNAL_ENDS -> JournalEnds.serve(caller, request, cluster.seats(), control.replica());
+      case ORIGIN -> OriginCalls.serve(request, time);
+      case CALL_BACK -> CallBacks.serve(caller, monitoring);
+      case SILENCE -> silences.serve(request);
+      case CLOSE_WITNESS ->
+          CloseWitnesses.serve(
+              caller, request, cluster.seats(), Path.of(directory.process(name).data()));
+      case SURVIVOR -> SurvivorCalls.serve(caller, request, this::journal, lost);
+    };
+  }
+
+  private static CompletableFuture<byte[]> starting() {
+    return CompletableFuture.failedFuture(new IOException("it is starting"));
   }
 
   private boolean hasAStandIn(int participant) {

@@ -27,8 +27,7 @@ import obligo.storage.Transport;
  * </pre>
  */
 final class JournalEnds {
-  /** Stands where a call between replicas has the number of its group. */
-  private static final int TAG = ControlLog.GROUP - 5;
+  private static final int TAG = CallKind.JOURNAL_ENDS.tag();
 
   private static final int PATIENCE_MS = 10_000;
   private static final long BETWEEN_CALLS_NANOS = 500_000_000;
@@ -164,10 +163,6 @@ final class JournalEnds {
     }
     readAtLoss = loss;
     firstAnswer.complete(true);
-  }
-
-  static boolean takes(byte[] request) {
-    return ControlCalls.beginsWith(TAG, request);
   }
 
   static CompletableFuture<byte[]> serve(

@@ -8,7 +8,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.node.host.FolderOrigin.Kind;
-import obligo.storage.ControlLog;
 
 /**
  * Asks a source's other replicas where their folders come from. One folder cannot tell a restore:
@@ -17,15 +16,11 @@ import obligo.storage.ControlLog;
  * @param pair two seats, perhaps with its own, that share a site which the third is not in
  */
 record OriginCalls(SourceTime time, List<String> peers, List<String> pair) {
-  private static final int TAG = ControlLog.GROUP - 6;
+  private static final int TAG = CallKind.ORIGIN.tag();
   private static final long PATIENCE_MS = 3000;
   private static final long ASK_AGAIN_MS = 1000;
   private static final long NOT_KNOWN = Long.MAX_VALUE;
   private static final List<Kind> KINDS = List.of(Kind.values());
-
-  static boolean takes(byte[] request) {
-    return ControlCalls.beginsWith(TAG, request);
-  }
 
   static CompletableFuture<byte[]> serve(byte[] request, SourceTime time) {
     var in = new ByteReader(request);

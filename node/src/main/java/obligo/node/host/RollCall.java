@@ -14,7 +14,6 @@ import obligo.formats.ByteWriter;
 import obligo.model.BadInput;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.ProcessSpec;
-import obligo.storage.ControlLog;
 import obligo.storage.Transport;
 
 /**
@@ -30,8 +29,7 @@ import obligo.storage.Transport;
  * @param witnesses in the order in which every leader asks them
  */
 record RollCall(List<String> witnesses, Transport transport) {
-  /** Stands where a call between replicas has the number of its group. */
-  private static final int TAG = ControlLog.GROUP - 4;
+  private static final int TAG = CallKind.ROLL_CALL.tag();
 
   private static final int ENOUGH = 2;
   private static final int MORE_EACH_ROUND = 3;
@@ -60,10 +58,6 @@ record RollCall(List<String> witnesses, Transport transport) {
             .distinct()
             .toList(),
         transport);
-  }
-
-  static boolean takes(byte[] request) {
-    return ControlCalls.beginsWith(TAG, request);
   }
 
   static CompletableFuture<byte[]> serve(String leader, byte[] request, ControlWitness witness) {

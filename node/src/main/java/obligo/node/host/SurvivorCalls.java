@@ -24,17 +24,12 @@ final class SurvivorCalls {
   /** A page that has so many bytes ends with its epoch, and more may follow. */
   static final int PAGE_BYTES = 2 << 20;
 
-  /** Stands where a call between replicas has the number of its group. */
-  private static final int TAG = ControlLog.GROUP - 9;
+  private static final int TAG = CallKind.SURVIVOR.tag();
 
   private static final int SLICE_BYTES = Transport.MAX_MESSAGE_BYTES / 2;
   private static final int PATIENCE_S = 30;
 
   private SurvivorCalls() {}
-
-  static boolean takes(byte[] request) {
-    return ControlCalls.beginsWith(TAG, request);
-  }
 
   /** Gives stored batches, from that epoch as ledgers count. */
   static CompletableFuture<byte[]> page(Transport transport, String seat, int node, long epoch) {
