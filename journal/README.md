@@ -104,6 +104,8 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Format versions, and records that cannot be read](format-versions.md)
 - [Backups](backups.md)
 - [Rare faults of storage](rare-faults-of-storage.md)
+- [What storage must assume](what-storage-must-assume.md)
+- [Rules after a restore](rules-after-a-restore.md)
 - [Losing a site](losing-a-site.md)
 
 ## Changing a running cluster

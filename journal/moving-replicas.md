@@ -50,6 +50,21 @@ Two replicas of each group then began empty. Ledgers waited 14 s, until the keys
 `invite` made the same mistake with any machine that was running already: it reported success, and stopped processes whose successors had no files.
 A process's report now has its generation, and both commands compare it.
 
+## Handing over first
+
+An entry is committed once two seats have it. If one of those was moved, the entry was on one disk, and one bad disk lost it in silence.
+
+| option | why or why not |
+| --- | --- |
+| the successor answers at no gate until it has an entry | [built earlier](rare-faults-of-storage.md#attempts-that-failed), and halted a group whose disks were all sound |
+| the successor answers with its predecessor's last entry | that entry may be on no other disk, and then nobody could ever lead |
+| stop the old process, and wait | if a second restarts meanwhile it waits at the gate for the first, and the move can neither go on nor be taken back |
+| **the old process stands aside, and keeps running** | chosen. It hands over its leads, and exchanges no entry or vote, but still answers at the gate |
+
+It reports success once one of the others leads, the third is in that term, and both have applied all that the leader had. From then on every commit is on both. Only then does it note that on its disk, so a failure before leaves nothing to undo.
+
+**Cost.** The sets run on two copies from `move` on, and not only from the start of the successor. Any design with three seats has such a window: while the old one helps to commit, an entry can be on it and one other.
+
 ## Still open
 
 - The first release seated partitions on a ring of processes where machines were few. A ring whose length is no multiple of three needs four sites, and one of five needs five. That takes four partitions or more in a site, or 175 nodes by default. `move` says so, and `MovesTest` has the case.

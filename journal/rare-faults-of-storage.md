@@ -1,6 +1,7 @@
 # Rare faults of storage
 
 Earlier entries each left a case open, most of which take several faults at once. A model went through them after e2d2d397. "Not tried" means that no fix was built. A test in brackets is marked as expected to fail.
+The open cases that lose data have since become [stated assumptions](what-storage-must-assume.md).
 
 | id | what happens | outcome | test |
 | --- | --- | --- | --- |
@@ -8,14 +9,14 @@ Earlier entries each left a case open, most of which take several faults at once
 | store-unchecked | Damage gathers in followers' state stores | [Fixed](bugs/nobody-checked-a-followers-store.md) | `ReplicatedStateStoreTest` |
 | H46-rest | A leader's snapshot is damaged, one follower needs it, and the other is away | [Fixed](bugs/h46-a-damaged-snapshot-kept-a-follower-behind.md) for snapshots of up to 256 KiB. Open for larger ones, where a second copy would double the writes | `TooManyFaultsTest`, and for larger ones (`TooManyFaultsTest`) |
 | give-up-on-dead | A dead replica is given up while another has an old disk | Open. No fix is possible: [all copies are gone](#when-all-copies-are-gone) | (`RecoveryBarrierTest`) |
-| move-on-two | A replica is moved, and another disk is old before it has caught up | Open. [Halting was built](#attempts-that-failed), and stopped a group whose disks were all sound | (`RecoveryBarrierTest`) |
+| move-on-two | A replica is moved, and another disk is old before it has caught up | [Fixed](moving-replicas.md#handing-over-first), after [halting had failed](#attempts-that-failed) | `RecoveryBarrierTest` |
 | unnoticed-journal-loss, local-journal | Every copy of a journal loses epochs that the verdict log has not heard of | Open. No fix is possible: all copies are gone | (`TooManyFaultsTest`) |
 | local-journal | A replaced machine whose clock stands still goes on acknowledging | [Fixed](bugs/w5-replaced-machine-wakes-up.md). It asks the log before each answer | `ReplacedLocalJournalTest` |
 | judged-twice | The control log, a partition and the journals are lost together, and ledgers send again | Open. No fix is possible: all copies are gone. A cut by the clock would drop a backlog that was never judged | (`AcceptedLossTest`) |
 | accepted-cut | `accept-loss` of a partition drops an instance whose deadline is far away | Open. In general no fix is possible, since only the lost copies knew whether it had its verdict. [Keeping those of the copy open](#attempts-that-failed) halted their nodes | (`AcceptedLossTest`) |
 | lost-checkpoint | An old instance is `undecided` though its trigger is sent again | [Fixed](bugs/w52-a-lost-site.md#an-instance-whose-checkpoint-was-lost). It now is only if it needs epochs that other nodes have trimmed | `LostJournalTest` |
 | W57-rest | `accept-loss` gives up the sound parts of a damaged chunk or list | [Fixed](bugs/w57-a-torn-copy.md#a-list-that-no-replica-has) for a list whose files are all sound. Open for the rest, since nothing proves that the remains are of this history | `TooManyFaultsTest`, and for the rest (`ArchiveTest`) |
-| W43-rest | A folder mixes files of two histories that happen to follow on | [Fixed](bugs/w43-a-folder-that-mixed-two-copies.md) for the log's files. Open for a snapshot of another history | `TooManyFaultsTest`, and for a snapshot (`TooManyFaultsTest`) |
+| W43-rest | A folder mixes files of two histories that happen to follow on | [Fixed](bugs/w43-a-folder-that-mixed-two-copies.md) for the log's files, and later for a snapshot | `TooManyFaultsTest` |
 | one-commit | A build that misreads the last entry takes over within a round trip | [Fixed](bugs/a-successor-of-another-build-replaced-a-verdict.md) for a build that runs already. Open if the checksum is lost, and an upgrade comes before any further commit | `TooManyFaultsTest`, and for the rest (`LastEntryTest`) |
 | U10, log-snapshot | The log's machines are put back, and no other process that knew better is in reach | Open. [No fix is possible](bugs/u10-roll-call.md#what-no-process-can-tell) | (`RestoreTest`) |
 | undone | A partition is resumed from memory and cut off | Open, not tried again. The same proof covers it | (`RestoreTest`) |
@@ -30,7 +31,7 @@ Earlier entries each left a case open, most of which take several faults at once
 
 **move-on-two.** A moved replica answered at no gate until it had applied an entry. With an old disk at a second seat, the group then halted and lost nothing. With one sound seat restarted, it went on.
 But with both restarted on sound disks it elected nobody in 60 s, and nothing would have ended that. Once the old process is shut out, a seat with a sound disk looks the same as one that has lost what only those two had.
-So a fix must have the old process hand over first, which was not built. By reading, an operator gets the same by stopping it, and waiting until the other two have saved something, before `move`.
+So a fix must have the old process hand over first, which [came later](moving-replicas.md#handing-over-first).
 
 **accepted-cut.** The partition kept the instances that its copy had open, and went on from the cut. The marked test then passed, but four others halted a node for good: the copy also had instances open that had long been decided, and whose epochs were trimmed.
 Only an owner could tell the two kinds apart, and nothing carries its open instances to the log.

@@ -19,6 +19,12 @@ It does not end the lost epochs as a gap by itself, since their ledger may send 
 
 That fix did not wait for the answer. A local journal's first batch now waits up to 2 s for it, and its own close waits for the record even in one site. `ReplacedLocalJournalTest.theFirstBatchAfterItsDiskIsLostCannotPassItsClose` covers that.
 
-**Still open (lost-close).** If the control log is away for longer, an emptied journal acknowledges epochs beyond its close. `LostSiteTest.itTakesNoEpochBeyondThatCloseWhileTheControlLogIsAway` is marked for it.
+**What the second fix missed (lost-close).** If the control log was away for longer, an emptied journal acknowledged epochs beyond its close. `LostSiteTest.itTakesNoEpochBeyondThatCloseWhileTheControlLogIsAway` was marked for it.
 Waiting for as long as it takes was built, and passed that test. But a model that tested it at 20de3307 restarted all machines but one. The control log then [has no leader](p6-one-dead-and-one-restart.md), so a node with a sound disk refused all events until the third was back.
 A sound disk looks the same as an old one that lacks its close. The open case also needs a ledger that sends beyond its own close, so we undid that.
+
+**The third fix.** A review proposed that only an empty folder should wait. That leaves the old disk, and would make a new cluster's ledgers wait for the control log. Neither is needed.
+A local journal already must hear from two of its partition's three processes before any acknowledgement. Those now keep the close too (`CloseWitnesses`), as a file that needs no leader. A close is acknowledged once two have synced it, and a process takes no batch until two have answered.
+Any two share one with the first two. So the close is found unless that one's disk is bad as well, and the control log is away too.
+
+The marked test expected status 503 during the outage, and 409 afterwards. It now demands the 409 at once, for an old disk too, and that a sound journal takes events meanwhile.

@@ -12,9 +12,9 @@ Found by a model that tested clients and Kafka.
 
 **Cost.** Such an `apply` must wait for the source's seals, and gets status 503 while that source is away.
 
-## Still open: restore-rules
+## restore-rules, since fixed
 
-A change that is applied again after a restore starts at another epoch. So events after the backup can be judged by other rules than before, or by none. `BackupTest.aChangeThatIsAppliedAgainGivesTheSameVerdicts` is marked for it: the change started at epoch 150, and after the restore at epoch 1.
+A change that is applied again after a restore starts at another epoch. So events after the backup can be judged by other rules than before, or by none. `BackupTest.aChangeThatIsAppliedAgainGivesTheSameVerdicts` was marked for it: the change started at epoch 150, and after the restore at epoch 1.
 
 The case above was run again with the fix. `apply` was refused seven times and named the passed-over refunds. The rule then started 738 epochs after them, and they got no verdict. With the broker away until the change was applied, as the manual says, all ten came back.
 
@@ -23,4 +23,4 @@ The case above was run again with the fix. `apply` was refused seven times and n
 - The first two are given the same change again, and need it to start at different epochs.
 - The third must read its topics on with no further command (K6). Until the change comes, the other two cannot be told from it, so they must too. An epoch that is judged by then stays judged.
 
-Only the operator could supply what is missing, by giving `restore` the later versions with their epochs. No such option has been built.
+So the later versions must come from outside the backup. `restore` [now finds them](../rules-after-a-restore.md), and the marked test passes unchanged.

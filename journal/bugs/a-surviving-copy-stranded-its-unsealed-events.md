@@ -13,8 +13,21 @@ In this layout a source without named writers also did not wait for `skip`. It d
 
 **Cost.** The epochs that take those events are gaps too, since no entry says which of them change a state.
 
-**Still open.** An event that the survivor had sealed, and that the verdict log had not heard of when the site was lost, gets no verdict. `LostSiteTest.soIsOneThatItHadSealedBeforeTheLogHeardOfIt` is marked for it.
-In three of four more runs on the new core, the seals were two epochs ahead of the log, and one sale had no verdict. In the fourth they were level, and every sale had one.
-Such an event counts as a match where it is, so saving it again would count it twice, and could give a false `broken`. A fix would have the log take instances for epochs that the stand-in has ended. Neither was built.
+## Events that it had sealed
 
-Nor is an event by `"arrival"` saved again, since it has no time to be late for. That was found by reading.
+An event that the survivor had sealed, and that the verdict log had not heard of when the site was lost, got no verdict either. In three of four more runs, the seals were two epochs ahead of the log, and one sale had none. By reading, the same held for a ledger's epochs.
+
+| option | why or why not |
+| --- | --- |
+| save them again as late | such an event counts as a match where it is, so it would count twice, and could give a false `broken` |
+| do that, and have the successor read those epochs as a gap | its state store may have filed them already, and every later monitor would have to know the range |
+| have the log take instances for epochs that a stand-in has ended | a new form of record, and an exception to what a declaration means |
+| no stand-in while a survivor is ahead | it nearly always is, so `lose-site` would free nothing |
+| **the stand-in reads those epochs from the survivor** | chosen, and the only one that was built. The log and the engine do not change |
+
+The survivor cannot tell what is committed, above all after a restart. It need not: its successors begin empty, so the barrier lets only it win, and its whole log will be committed. An epoch that it has only in part is judged as far as it goes, and ends as a gap, as the successor will end it.
+A stand-in takes 2 MiB, and leaves more to a fresh one. Instances that are open at such a point become `undecided`, as do those that the lost leader had open. The loss is recorded only afterwards, so no later stand-in needs the survivor.
+
+**Tests.** `LostSiteTest.soIsOneThatItHadSealedBeforeTheLogHeardOfIt` was marked, and passes unchanged. `soAreALedgersEventsOfSeveralPagesAndOfAnOpenEpoch` is new.
+
+**Cost.** While the survivor is down too, what needs that node waits, and `status` says so.

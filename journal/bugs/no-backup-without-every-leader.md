@@ -24,9 +24,9 @@ No backup can be whole then, since acknowledged events are only on disks that ca
 **What this fix broke.** A model that tested it filled the backups' disk with partial ones, and `--keep 1` freed nothing, since only whole ones counted before a backup. All count now.
 And if a write fails while there are more than `--keep`, the partial ones go, as long as the newest whole one is sound. `BackupTest.partialBackupsGiveWayOnceNothingMoreCanBeWritten` shows it.
 
-## Still open: the verdict log or the control log has no leader
+## The verdict log or the control log has no leader
 
-`BackupTest.aBackupIsMadeWhileTheLogHasNoLeader` is marked for it.
+`BackupTest.aBackupIsMadeWhileTheLogHasNoLeader` is marked for it, and the manual states it as [a limit](../what-storage-must-assume.md#a-backup-without-a-majority).
 
 No whole backup is possible while two of a log's three replicas are away. The last verdicts or the last change may have been committed by those two alone, and the third cannot tell.
 

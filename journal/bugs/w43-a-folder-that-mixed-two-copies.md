@@ -19,4 +19,10 @@ and a start refuses a log in which that chain breaks (`LeaderChain`). `TooManyFa
 
 The first version refused sound folders in 4 of 8 runs of `ReplicatedStateStoreTest`: followers were not sent the id, and stored a constant. It now travels, at 17 bytes an entry, and 12 runs of 12 passed. No stored format changes.
 
-**Still open.** The chain does not reach into the snapshot, so one of another history is not noticed, which `TooManyFaultsTest.soIsOneWithTheSnapshotOfAnother` shows. Nor does it cover entries that an earlier release wrote.
+**A snapshot of another history** went unnoticed too. It now ends with the leader of its last entry, and the chain goes on from that. Two more things were needed.
+
+- Two histories share the leader at which they part, so a snapshot that names it passed for the predecessor of the other history's leader. A leader may now change only just after the entry with which Ratis begins a term.
+- A follower may have nothing but the snapshot. So the chain is also checked as entries are applied.
+
+Raising the snapshot's version was the obvious way, and wrong: the archive's lists carry the same header, and replicas compare those by checksum. So the leader is a trailer with a format of its own.
+`TooManyFaultsTest.soIsOneWithTheSnapshotOfAnother` was marked as failing, and the test after it has the follower. Files that an earlier release wrote name no leader, and are covered once the next snapshot is saved. A snapshot that no entry follows is simply that other copy.

@@ -1,6 +1,6 @@
 # W52: a lost site lost and reversed verdicts
 
-**Still open.** A cluster that the first release placed loses verdicts with a site until `./obligo move --spread-log` has spread its log. With four or more partitions in one site, that can need a fourth or fifth site. A way round: give it a machine in another site. See also [Moving replicas](../moving-replicas.md#still-open).
+That a site which holds most copies takes them with it is [an assumption](../what-storage-must-assume.md#a-site-with-most-of-the-copies), and `status` names each replica set that rests on it. What is [still open](#still-open) is a limit of `move`.
 
 ## The problem
 
@@ -56,4 +56,5 @@ That held in one run with ledgers that sent everything again, and in one with le
 
 ## Still open
 
-A cluster of the first release has its partitions in one site until they are [spread](../moving-replicas.md), and some need more than three sites for that.
+A cluster of the first release has its partitions in one site until `./obligo move --spread-log` has [spread](../moving-replicas.md) them. With four or more partitions in one site, that can need a machine in a fourth or fifth site.
+Seats that can move between processes would end that. They were not built.
