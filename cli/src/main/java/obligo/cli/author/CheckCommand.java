@@ -1,5 +1,8 @@
 package obligo.cli.author;
 
+import obligo.language.FolderListing;
+import obligo.node.deployment.StorageAssumptions;
+import java.nio.file.Files;
 import static obligo.cli.Words.counted;
 
 import java.io.IOException;
@@ -67,7 +70,7 @@ public final class CheckCommand implements Subcommand {
   @Option(
       names = "--deployment",
       paramLabel = "FILE",
-      description = "Predict for its sites, partitions and settings. Default: four sites.")
+      description = "Name what its placement assumes, and predict for its sites, partitions and settings. Default: four sites.")
   @Nullable Path deploymentFile;
 
   @Override
@@ -77,7 +80,13 @@ public final class CheckCommand implements Subcommand {
     Sources sources = Sources.of(workload);
     var _ = sources.settingsFilesIn(workload.path());
     warn(ClockWarnings.of(sources, rules));
-    boolean predicts = sample || deploymentFile != null;
+    if (deploymentFile != null) {
+      new StorageAssumptions(DeploymentFile.read(deploymentFile))
+          .lines()
+          .forEach(System.err::println);
+    }
+    boolean predicts =
+        sample || (deploymentFile != null && sources.isEmpty() && Files.exists(FolderListing.entry(folder, "trace")));
     if (plan || predicts || !names.isEmpty()) {
       System.out.print(PlanText.of(chosen(Outlines.of(rules, HUBS))));
       if (predicts) {

@@ -1,5 +1,7 @@
 package obligo.cli.operate;
 
+import obligo.node.deployment.StorageAssumptions;
+import obligo.node.deployment.Deployment;
 import java.io.IOException;
 import java.time.Duration;
 import obligo.cli.ConnectionOptions;
@@ -39,7 +41,9 @@ public final class StatusCommand implements Subcommand {
             ? text.strip() + "\n"
             : new StatusText(ReportJson.read(text, ClusterStatus.class), all).text());
     if (!json && cluster.folder().isPresent()) {
-      new WeakJournals(cluster.folder().get().deployment()).warnings().forEach(System.out::println);
+      Deployment deployment = cluster.folder().get().deployment();
+      new WeakJournals(deployment).warnings().forEach(System.out::println);
+      new StorageAssumptions(deployment).lines().forEach(System.out::println);
     }
     return 0;
   }

@@ -1,5 +1,7 @@
 package obligo.node.deployment;
 
+import java.util.function.Function;
+import java.util.Optional;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -42,9 +44,15 @@ public final class SiteLoss {
 
   /** Whether most of these seats are in one site, which is not the only one. */
   public static boolean couldTake(List<String> seats, Deployment deployment) {
-    List<String> sites = seats.stream().map(seat -> deployment.process(seat).site()).toList();
     return deployment.processes().stream().map(ProcessSpec::site).distinct().count() > 1
-        && sites.stream().anyMatch(site -> 2 * Collections.frequency(sites, site) > sites.size());
+        && placeOfMost(seats, deployment, ProcessSpec::site).isPresent();
+  }
+
+  /** The site or the machine that has most of these seats, if one has. */
+  static Optional<String> placeOfMost(
+      List<String> seats, Deployment deployment, Function<ProcessSpec, String> place) {
+    List<String> used = seats.stream().map(deployment::process).map(place).toList();
+    return used.stream().filter(it -> 2 * Collections.frequency(used, it) > used.size()).findAny();
   }
 
   public static boolean takesMostOf(List<String> seats, List<String> lost) {

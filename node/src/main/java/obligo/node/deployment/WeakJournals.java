@@ -1,7 +1,6 @@
 package obligo.node.deployment;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -34,7 +33,6 @@ public record WeakJournals(Deployment deployment) {
     if (deployment.processes().stream().map(place).distinct().count() < Address.REPLICAS) {
       return Optional.empty();
     }
-    List<String> used = seats.stream().map(deployment::process).map(place).toList();
-    return used.stream().filter(it -> Collections.frequency(used, it) > 1).findFirst();
+    return SiteLoss.placeOfMost(seats, deployment, place).filter(_ -> seats.size() > 1);
   }
 }

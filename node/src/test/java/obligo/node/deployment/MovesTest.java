@@ -154,6 +154,22 @@ class MovesTest {
     assertThat(new WeakJournals(moved).warnings()).anyMatch(it -> it.contains("the site east"));
   }
 
+  @Test
+  void eachPlaceThatCouldTakeAReplicaSetWithItIsNamed() {
+    Deployment spread = placed("abc", "m1,east", "m2,west", "m3,north");
+    assertThat(new StorageAssumptions(spread).lines()).isEmpty();
+
+    assertThat(new StorageAssumptions(placed("abc", "m1,east", "m2,east", "m3,east")).lines())
+        .containsExactly(
+            "Assumed: the site east is never lost, since it has most copies of the control log, partition 0, the journal of a and 2 more.");
+    assertThat(new StorageAssumptions(placed("a", "m1,east")).lines())
+        .singleElement()
+        .asString()
+        .contains("the machine m1");
+    Deployment local = spread.withSettings(Settings.DEFAULT.withJournal(Settings.JournalMode.LOCAL));
+    assertThat(new StorageAssumptions(local).lines()).anyMatch(it -> it.contains("only copy"));
+  }
+
   private static Deployment placed(String nodes, String... where) {
     List<Machine> machines = Stream.of(where).map(Machine::parse).toList();
     return Placement.plan(
