@@ -100,7 +100,6 @@ class RecoveryBarrierTest {
       assertThat(alone).isNotInstanceOf(Outcome.Saved.class);
 
       cluster.killAll();
-      cluster.revive(follower);
       cluster.wipe(0);
       cluster.wipe(bad);
 
