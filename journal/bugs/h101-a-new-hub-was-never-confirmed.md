@@ -8,7 +8,7 @@ Found by a model that tested clusters of several machines at e2d2d397.
 
 **Fix.** A call waits only for what had to be confirmed when it came, and for up to 3 s instead of one report's interval. Its terms name the count of that moment, as an instant answer would have.
 
-**What is left.** By reading: a control log that takes over 3 s for every commit can still keep a new hub waiting.
+**Slower commits.** With over 3 s for every commit, each call still timed out first. One call of each partition now waits for 28 s, which `soDoesOneWhoseOtherCallsTimeOutMeanwhile` shows.
 
 **Tests.** `ControlServerTest.aHubThatReportsFasterThanTheLogCommitsGetsTermsForWhatIsConfirmed`.
 

@@ -1,5 +1,6 @@
 package obligo.control;
 
+import java.util.stream.Stream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,6 +40,9 @@ public final class ControlServer {
 
   /** How long it waits for a partition. A hub's failover takes less. */
   static final int PATIENCE_MS = 3_000;
+
+  /** A caller forgets a call after 30 s. */
+  private static final int SLOWEST_COMMITS_MS = 28_000;
 
   private static final int CONFIRM_EVERY_MS = 1_000;
   private static final int MOST_CALLS_A_PARTITION = 16;
@@ -90,6 +94,13 @@ public final class ControlServer {
   private final Log log;
   private final LatestReports reports;
   private final Deque<Call> calls = new ArrayDeque<>();
+
+  /**
+   * By partition: one call of a starting hub that waits for its commit, however slow that is. The
+   * others time out, which tells the hub why it waits.
+   */
+  private final Map<Integer, Call> patientCalls = new TreeMap<>();
+
   private final List<Note> notes = new ArrayList<>();
   private final Backoff texts = new Backoff();
 
@@ -153,8 +164,17 @@ public final class ControlServer {
             && awaitsConfirmation(partition)
             && lossFound == null
             && refusal().isEmpty();
-    long untilMs = nowMs + (awaitsACommit ? PATIENCE_MS : PartitionReport.EVERY_MS);
-    calls.add(new Call(report, answer, untilMs, toConfirm[partition], reportedBy(partition)));
+    if (awaitsACommit && !patientCalls.containsKey(partition)) {
+      patientCalls.put(partition, callUntil(nowMs + SLOWEST_COMMITS_MS, report, answer));
+    } else {
+      long untilMs = nowMs + (awaitsACommit ? PATIENCE_MS : PartitionReport.EVERY_MS);
+      calls.add(callUntil(untilMs, report, answer));
+    }
+  }
+
+  private Call callUntil(long untilMs, PartitionReport report, Consumer<ControlAnswer> answer) {
+    int partition = report.partition();
+    return new Call(report, answer, untilMs, toConfirm[partition], reportedBy(partition));
   }
 
   private long reportedBy(int partition) {
@@ -270,8 +290,9 @@ public final class ControlServer {
         log.append(state.command(records), this::committed);
       }
     }
+    patientCalls.values().removeIf(call -> answerIfDue(call, nowMs));
     calls.removeIf(call -> answerIfDue(call, nowMs));
-    long callMs = calls.stream().mapToLong(Call::untilMs).min().orElse(Long.MAX_VALUE);
+    long callMs = Stream.concat(patientCalls.values().stream(), calls.stream()).mapToLong(Call::untilMs).min().orElse(Long.MAX_VALUE);
     return change == null || isAppending ? callMs : Math.min(callMs, change.untilMs);
   }
 

@@ -162,6 +162,22 @@ class ControlServerTest {
   @ParameterizedTest
   @CsvSource({"500", "1250"})
   void aHubThatReportsFasterThanTheLogCommitsGetsTermsForWhatIsConfirmed(int commitMs) {
+    assertThat(answersDuringACommitOf(commitMs))
+        .singleElement()
+        .isInstanceOfSatisfying(
+            ControlAnswer.Terms.class, terms -> assertThat(terms.confirmed()).isEqualTo(50));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3500", "12000"})
+  void soDoesOneWhoseOtherCallsTimeOutMeanwhile(int commitMs) {
+    List<ControlAnswer> answers = answersDuringACommitOf(commitMs);
+
+    assertThat(answers.getFirst()).isInstanceOf(ControlAnswer.Refusal.class);
+    assertThat(answers).filteredOn(ControlAnswer.Terms.class::isInstance).hasSize(1);
+  }
+
+  private List<ControlAnswer> answersDuringACommitOf(int commitMs) {
     List<Runnable> commits = new ArrayList<>();
     server =
         new ControlServer(
@@ -180,11 +196,7 @@ class ControlServerTest {
     }
     commits.getFirst().run();
     pass(0);
-
-    assertThat(answers)
-        .singleElement()
-        .isInstanceOfSatisfying(
-            ControlAnswer.Terms.class, terms -> assertThat(terms.confirmed()).isEqualTo(50));
+    return answers;
   }
 
   @Test
