@@ -13,6 +13,8 @@ In this layout a source without named writers also did not wait for `skip`. It d
 
 **Cost.** The epochs that take those events are gaps too, since no entry says which of them change a state.
 
+An event by `"arrival"` was at first left out, since it would have seemed to happen again. It is now saved as late, with the time at which it came (`StrandedEventsTest.oneByArrivalKeepsTheTimeAtWhichItCame`).
+
 ## Events that it had sealed
 
 An event that the survivor had sealed, and that the verdict log had not heard of when the site was lost, got no verdict either. In three of four more runs, the seals were two epochs ahead of the log, and one sale had none. By reading, the same held for a ledger's epochs.

@@ -231,7 +231,7 @@ public final class Batcher {
     SortedMap<Long, Content> onTime = new TreeMap<>();
     SortedMap<Long, Content> ifRestated = new TreeMap<>();
     List<SourceRecord> unplaced = new ArrayList<>();
-    boolean isByArrival = context.source().isByArrival();
+    boolean isByArrival = happensOnArrival(writer);
     long repeated = 0;
     long passedOver = 0;
     for (SourceRecord record : records) {
@@ -358,6 +358,10 @@ public final class Batcher {
     }
   }
 
+  private boolean happensOnArrival(int writer) {
+    return context.source().isByArrival() && !StrandedEvents.isRescued(writer);
+  }
+
   /** For records that have no epoch of their own: late ones, and those that happen on arrival. */
   private EpochPart inFirstEpochWithRoom(
       List<SourceRecord> records, int writer, List<EpochPart> beside) {
@@ -365,7 +369,7 @@ public final class Batcher {
       var content = new Content();
       long startNs = startNs(epoch);
       for (SourceRecord record : records) {
-        if (context.source().isByArrival()) {
+        if (happensOnArrival(writer)) {
           content.add(record.at(Math.max(startNs, record.timeNs())), writer, startNs, false);
         } else {
           content.add(record, writer, startNs, true);
@@ -375,7 +379,7 @@ public final class Batcher {
       requireRoom(part, Usage.NONE);
       Usage all = usageOf(epoch, beside).plus(part.usage());
       // Late events leave half of the room to the epoch's own, which can go nowhere else.
-      boolean mayFill = context.source().isByArrival() || all.events() == part.usage().events();
+      boolean mayFill = happensOnArrival(writer) || all.events() == part.usage().events();
       if (context.limits().excess(mayFill ? all : all.plus(all)).isEmpty()) {
         return part;
       }

@@ -37,10 +37,15 @@ public final class StrandedEvents {
     firstOpenEpoch = live.context().source().times().epochAt(live.sealedUntilMs());
   }
 
+  /** Whether that rank is of events that are saved again, which have happened already. */
+  static boolean isRescued(int writer) {
+    return writer >= RESCUED;
+  }
+
   public void survey(byte[] entry) {
     for (EpochPart part : EpochPart.readAll(new ByteReader(entry))) {
       if (part.epoch() >= firstOpenEpoch) {
-        rescuedAlready += eventsOf(part).stream().filter(it -> it.writer() >= RESCUED).count();
+        rescuedAlready += eventsOf(part).stream().filter(it -> isRescued(it.writer())).count();
       }
     }
   }

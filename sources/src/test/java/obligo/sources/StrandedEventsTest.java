@@ -1,5 +1,7 @@
 package obligo.sources;
 
+import org.junit.jupiter.api.Test;
+import obligo.model.Batch;
 import static obligo.sources.TestNode.FIRST_EPOCH;
 import static obligo.sources.TestNode.sale;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -46,11 +48,33 @@ class StrandedEventsTest {
     assertThat(live.latenessMs()).isEqualTo(2_000);
   }
 
+  @Test
+  void oneByArrivalKeepsTheTimeAtWhichItCame() {
+    String source = "'time': 'arrival'";
+    var lost = new TestNode(source);
+    lost.runUntil(Shop.NOON_MS + 3_500);
+    var _ = lost.post("", sale(1, 0));
+    entries.add(lost.lastEntry());
+    long own = Shop.source(source).times().epochAt(lost.clock());
+
+    var _ = successor(source);
+    LiveSource live = successor(source);
+
+    assertThat(live.due(NOW_MS, NOW_MS))
+        .flatMap(Batch::delayed)
+        .singleElement()
+        .satisfies(late -> assertThat(late.earliest()).isEqualTo(own));
+  }
+
   private LiveSource successor() {
+    return successor(SOURCE);
+  }
+
+  private LiveSource successor(String source) {
     Schema schema = Shop.RULES.schema();
     var context =
         new SourceContext(
-            Shop.source(SOURCE),
+            Shop.source(source),
             FIRST_EPOCH,
             false,
             schema,

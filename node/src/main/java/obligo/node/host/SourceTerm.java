@@ -122,8 +122,7 @@ final class SourceTerm {
     } else if (!followsAStandIn() && origins.mayHaveLostItsSite(servedMs)) {
       noteRestore(nowMs, nowMs);
     }
-    // By arrival an event cannot be late, and would seem to happen now.
-    if (followsAStandIn() && !context.source().isByArrival()) {
+    if (followsAStandIn()) {
       rescueStrandedEvents(nowMs);
     }
   }
