@@ -52,7 +52,7 @@ class StrandedEventsTest {
   void oneByArrivalKeepsTheTimeAtWhichItCame() {
     String source = "'time': 'arrival'";
     var lost = new TestNode(source);
-    lost.runUntil(Shop.NOON_MS + 3_500);
+    lost.runUntil(3_500);
     var _ = lost.post("", sale(1, 0));
     entries.add(lost.lastEntry());
     long own = Shop.source(source).times().epochAt(lost.clock());

@@ -40,7 +40,7 @@ enum CallKind {
   static CallKind of(byte[] request) {
     for (CallKind kind : ALL) {
       int length = kind.head.length;
-      if (request.length > length && Arrays.equals(request, 0, length, kind.head, 0, length)) {
+      if (request.length >= length && Arrays.equals(request, 0, length, kind.head, 0, length)) {
         return kind;
       }
     }
