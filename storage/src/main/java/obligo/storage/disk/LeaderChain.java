@@ -59,6 +59,15 @@ public final class LeaderChain {
     isNewTerm = false;
   }
 
+  /** The same for the entries that Ratis applies, which leave out its own. */
+  public void addApplied(LogEntryProto entry) {
+    if (entry.getIndex() > Math.max(nextIndex, snapshot.last().getIndex() + 1)) {
+      isNewTerm = true;
+      nextIndex = entry.getIndex();
+    }
+    add(entry);
+  }
+
   static long leaderOf(LogEntryProto entry) {
     ByteBuffer id = idOf(entry);
     long leader = id.hasRemaining() ? id.getLong(id.position() + Long.BYTES) : UNKNOWN;

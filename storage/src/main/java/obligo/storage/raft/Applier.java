@@ -106,7 +106,7 @@ final class Applier extends BaseStateMachine {
   }
 
   private Pieces.@Nullable Command take(LogEntryProto entry) {
-    leaders.add(entry);
+    leaders.addApplied(entry);
     return pieces.join(entry);
   }
 

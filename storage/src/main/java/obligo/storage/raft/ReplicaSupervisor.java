@@ -337,14 +337,23 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
   private void cut(Member running, Purger purger) throws IOException {
     Optional<Machine.Cut> cut = running.machine().dueCut();
     if (cut.isPresent()) {
-      Snapshot due = cut.get().snapshot();
-      LogEntryProto last = running.wholeLog().get(due.last().getIndex());
-      disk.save(last == null ? due : due.endingWith(last));
+      disk.save(tiedToTheLog(cut.get().snapshot(), running));
       isSnapshotDamaged = false;
       purger.allowThrough(cut.get().purgeThrough());
     }
     purger.purge(isRoomy());
     running.wholeLog().sealIfLong(running.applied().getIndex());
+  }
+
+  /** Damage to an entry that the snapshot replaces must not keep it from being saved. */
+  private Snapshot tiedToTheLog(Snapshot due, Member running) {
+    try {
+      LogEntryProto last = running.wholeLog().get(due.last().getIndex());
+      return last == null ? due : due.endingWith(last);
+    } catch (IOException e) {
+      complain("cannot read the last entry of its next snapshot", e);
+      return due;
+    }
   }
 
   private Optional<Snapshot> fetchIfBehind(Member running) {
