@@ -10,7 +10,6 @@ import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Directory;
 import obligo.node.deployment.ProcessSpec;
 import obligo.sources.Source;
-import obligo.storage.ControlLog;
 import obligo.storage.SerialThread;
 import obligo.storage.Transport;
 
@@ -24,8 +23,7 @@ import obligo.storage.Transport;
  * </pre>
  */
 final class SilenceCalls implements AutoCloseable {
-  /** Stands where a call between replicas has the number of its group. */
-  private static final int TAG = ControlLog.GROUP - 12;
+  private static final int TAG = CallKind.SILENCE.tag();
 
   private static final long TICK_MS = 100;
   private static final long PATIENCE_MS = 5000;
@@ -61,10 +59,6 @@ final class SilenceCalls implements AutoCloseable {
     if (!guessingNodes.isEmpty()) {
       var _ = thread.scheduleWithFixedDelay(watch::tick, 0, TICK_MS, TimeUnit.MILLISECONDS);
     }
-  }
-
-  static boolean takes(byte[] request) {
-    return ControlCalls.beginsWith(TAG, request);
   }
 
   CompletableFuture<byte[]> serve(byte[] request) {

@@ -161,7 +161,7 @@ class MovesTest {
 
     assertThat(new StorageAssumptions(placed("abc", "m1,east", "m2,east", "m3,east")).lines())
         .containsExactly(
-            "Assumed: the site east is never lost, since it has most copies of the control log, partition 0, the journal of a and 2 more.");
+            "Assumed: the site east is never lost, since it has most copies of the control log, partition 0, partition 1 and 3 more.");
     assertThat(new StorageAssumptions(placed("a", "m1,east")).lines())
         .singleElement()
         .asString()
