@@ -1,6 +1,5 @@
 package obligo.control;
 
-import java.util.stream.Stream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import obligo.control.ControlAnswer.Refusal;
 import obligo.control.ControlAnswer.Terms;
 import obligo.formats.Format;
@@ -292,7 +292,11 @@ public final class ControlServer {
     }
     patientCalls.values().removeIf(call -> answerIfDue(call, nowMs));
     calls.removeIf(call -> answerIfDue(call, nowMs));
-    long callMs = Stream.concat(patientCalls.values().stream(), calls.stream()).mapToLong(Call::untilMs).min().orElse(Long.MAX_VALUE);
+    long callMs =
+        Stream.concat(patientCalls.values().stream(), calls.stream())
+            .mapToLong(Call::untilMs)
+            .min()
+            .orElse(Long.MAX_VALUE);
     return change == null || isAppending ? callMs : Math.min(callMs, change.untilMs);
   }
 

@@ -127,12 +127,16 @@ public final class ControlState {
    * @throws BadInput if the other is of another log or history
    */
   public ControlState withVersionsOf(ControlState other) {
-    Rulebook.Version common = rulebook.version(Math.min(versions.size(), other.versions.size()) + 1);
+    Rulebook.Version common =
+        rulebook.version(Math.min(versions.size(), other.versions.size()) + 1);
     if (incarnation != other.incarnation || !other.rulebook.has(common.number(), common.id())) {
       throw new BadInput("it is of another cluster, or of another history of this one");
     }
     List<ControlRecord> more =
-        other.versions.stream().skip(versions.size()).<ControlRecord>map(RulesChanged::new).toList();
+        other.versions.stream()
+            .skip(versions.size())
+            .<ControlRecord>map(RulesChanged::new)
+            .toList();
     return more.isEmpty() ? this : apply(command(more));
   }
 

@@ -1,7 +1,5 @@
 package obligo.node;
 
-import java.util.Random;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -13,6 +11,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import obligo.formats.Folders;
@@ -29,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The west has the journals of a and b, and the first seat of the control log. */
 @Timeout(180)
@@ -270,7 +270,9 @@ class LostSiteTest {
     var servers = new LocalServers(folder, Settings.DEFAULT, RULES + "event filler(text: text)");
     var seats = Map.of("a", WEST, "b", List.of("b", "a", "c"));
     try (LocalServers cluster = inThreeSites(servers, seats).startAll()) {
-      save(cluster, "{'node':'b','epoch':0,'events':[{'type':'ask','id':0},{'type':'reply','id':0}]}");
+      save(
+          cluster,
+          "{'node':'b','epoch':0,'events':[{'type':'ask','id':0},{'type':'reply','id':0}]}");
       Await.until("the first is judged", () -> verdicts(cluster).size() == 1);
       cluster.stopAtOnce(List.of("a", "log-1", "log-2"));
       var random = new Random(1);
@@ -296,7 +298,12 @@ class LostSiteTest {
       Await.until("b goes on", () -> verdicts(cluster).size() == 6);
       assertThat(verdicts(cluster))
           .containsExactlyInAnyOrder(
-              "b 0.0 met", "b 1.0 met", "b 2.0 met", "b 3.0 met", "b 4.0 met", "b " + last + ".0 broken");
+              "b 0.0 met",
+              "b 1.0 met",
+              "b 2.0 met",
+              "b 3.0 met",
+              "b 4.0 met",
+              "b " + last + ".0 broken");
     }
   }
 

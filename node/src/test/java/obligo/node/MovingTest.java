@@ -1,9 +1,9 @@
 package obligo.node;
 
-import java.net.http.HttpRequest.BodyPublishers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import obligo.node.deployment.Settings;
 import org.junit.jupiter.api.Test;
@@ -28,12 +28,15 @@ class MovingTest {
       assertThat(cluster.postToLeader("{'node':'a','epoch':1}").statusCode()).isEqualTo(200);
       assertThat(cluster.post("a", "{'node':'a','epoch':2}").statusCode()).isEqualTo(503);
       assertThat(setMoving(cluster, false)).isEqualTo(200);
-      Await.until("it leads again", () -> cluster.post("a", "{'node':'a','epoch':2}").statusCode() == 200);
+      Await.until(
+          "it leads again", () -> cluster.post("a", "{'node':'a','epoch':2}").statusCode() == 200);
     }
   }
 
   private static int setMoving(LocalServers cluster, boolean isMoving) {
     var body = BodyPublishers.ofString("{\"moving\":" + isMoving + "}");
-    return cluster.send(cluster.request("a", "/v1/process/moving", cluster.token).POST(body)).statusCode();
+    return cluster
+        .send(cluster.request("a", "/v1/process/moving", cluster.token).POST(body))
+        .statusCode();
   }
 }

@@ -1,7 +1,5 @@
 package obligo.sources;
 
-import org.junit.jupiter.api.Test;
-import obligo.model.Batch;
 import static obligo.sources.TestNode.FIRST_EPOCH;
 import static obligo.sources.TestNode.sale;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import obligo.model.Batch;
 import obligo.model.Schema;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -1,9 +1,5 @@
 package obligo.storage;
 
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Callable;
-import java.time.Duration;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -12,12 +8,16 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -258,7 +258,9 @@ public final class Store implements AutoCloseable {
     boolean hasLeft = false;
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       List<Callable<Boolean>> departures =
-          replicas.values().stream().<Callable<Boolean>>map(it -> () -> it.depart(patience)).toList();
+          replicas.values().stream()
+              .<Callable<Boolean>>map(it -> () -> it.depart(patience))
+              .toList();
       hasLeft = threads.invokeAll(departures).stream().allMatch(Future::resultNow);
       return hasLeft;
     } finally {

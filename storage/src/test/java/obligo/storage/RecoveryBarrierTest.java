@@ -1,7 +1,5 @@
 package obligo.storage;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static obligo.storage.Cluster.await;
 import static obligo.storage.Journals.assertHolds;
 import static obligo.storage.Journals.feed;
@@ -22,6 +20,8 @@ import obligo.storage.raft.Standing;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryBarrierTest {
   @TempDir Path root;
@@ -95,8 +95,7 @@ class RecoveryBarrierTest {
       // It helps with no commit, which would be on one disk once it has gone.
       int follower = 3 - cluster.leader();
       cluster.cutOff(follower);
-      Outcome alone =
-          cluster.at(3 - follower).append(List.of(Journals.epoch(9))).join();
+      Outcome alone = cluster.at(3 - follower).append(List.of(Journals.epoch(9))).join();
       assertThat(alone).isNotInstanceOf(Outcome.Saved.class);
 
       cluster.killAll();

@@ -1,6 +1,5 @@
 package obligo.storage;
 
-import obligo.storage.disk.Snapshot;
 import static java.util.Objects.requireNonNull;
 import static obligo.storage.Cluster.await;
 import static obligo.storage.Journals.assertHolds;
@@ -22,6 +21,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import obligo.golden.KnownBug;
 import obligo.model.Batch;
+import obligo.storage.disk.Snapshot;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,11 +1,9 @@
 package obligo.cli.author;
 
-import obligo.language.FolderListing;
-import obligo.node.deployment.StorageAssumptions;
-import java.nio.file.Files;
 import static obligo.cli.Words.counted;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -18,6 +16,7 @@ import obligo.cli.plan.RuleOutline;
 import obligo.cli.traffic.Floorplan;
 import obligo.cli.traffic.TrafficPrediction;
 import obligo.formats.Json;
+import obligo.language.FolderListing;
 import obligo.language.RuleSet;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
@@ -25,6 +24,7 @@ import obligo.model.Layout;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.Settings;
+import obligo.node.deployment.StorageAssumptions;
 import obligo.sources.Assumption;
 import obligo.sources.ClockWarnings;
 import obligo.sources.Sources;
@@ -70,7 +70,8 @@ public final class CheckCommand implements Subcommand {
   @Option(
       names = "--deployment",
       paramLabel = "FILE",
-      description = "Name what its placement assumes, and predict for its sites, partitions and settings. Default: four sites.")
+      description =
+          "Name what its placement assumes, and predict for its sites, partitions and settings. Default: four sites.")
   @Nullable Path deploymentFile;
 
   @Override
@@ -86,7 +87,10 @@ public final class CheckCommand implements Subcommand {
           .forEach(System.err::println);
     }
     boolean predicts =
-        sample || (deploymentFile != null && sources.isEmpty() && Files.exists(FolderListing.entry(folder, "trace")));
+        sample
+            || (deploymentFile != null
+                && sources.isEmpty()
+                && Files.exists(FolderListing.entry(folder, "trace")));
     if (plan || predicts || !names.isEmpty()) {
       System.out.print(PlanText.of(chosen(Outlines.of(rules, HUBS))));
       if (predicts) {

@@ -1,39 +1,39 @@
 package obligo.cli.backup;
 
-import obligo.node.report.RuleHistory;
-import obligo.node.report.ReportJson;
-import obligo.node.deployment.AddedNodes;
-import obligo.storage.ControlImage;
-import obligo.language.Rulebook;
-import obligo.control.LostProcess;
-import obligo.control.ControlState;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import java.util.Set;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import obligo.cli.backup.Manifest.Entry;
 import obligo.cli.cluster.DataFolder;
 import obligo.cli.cluster.KafkaSetUp;
+import obligo.control.ControlState;
+import obligo.control.LostProcess;
 import obligo.formats.DurableFiles;
 import obligo.formats.Folders;
 import obligo.formats.Format;
 import obligo.formats.PrivateFiles;
 import obligo.language.FolderListing;
+import obligo.language.Rulebook;
+import obligo.node.deployment.AddedNodes;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.host.FolderClaim;
 import obligo.node.host.FolderOrigin;
+import obligo.node.report.ReportJson;
+import obligo.node.report.RuleHistory;
 import obligo.node.security.Secrets;
 import obligo.sources.Sources;
+import obligo.storage.ControlImage;
 import obligo.storage.ControlLog;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -126,7 +126,8 @@ record Restore(BackupFolder backups, Manifest manifest, DataFolder target, boole
                 .min(Comparator.comparingInt(it -> before.processesOn(it).size()))
                 .orElseThrow();
         deployment = AddedNodes.place(node, machine, before, lost);
-        System.err.printf("The node %s was added after the backup, and goes to %s.%n", node, machine);
+        System.err.printf(
+            "The node %s was added after the backup, and goes to %s.%n", node, machine);
       }
     }
     return deployment;

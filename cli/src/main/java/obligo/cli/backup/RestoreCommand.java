@@ -89,7 +89,8 @@ public final class RestoreCommand implements Subcommand {
     if (Folders.walk(target.path()).size() > 1) {
       throw new BadInput(data + " is not empty; a restore never writes over anything");
     }
-    List<Path> oldFolders = OldCluster.foldersOf(backups, Stream.ofNullable(tokens.newest).toList());
+    List<Path> oldFolders =
+        OldCluster.foldersOf(backups, Stream.ofNullable(tokens.newest).toList());
     Deployment deployment;
     try {
       deployment =
@@ -135,7 +136,8 @@ public final class RestoreCommand implements Subcommand {
   }
 
   private Deployment moved(Deployment deployment, List<Path> oldFolders) {
-    OldCluster old = freePorts ? new OldCluster(List.of(deployment)) : oldCluster(deployment, oldFolders);
+    OldCluster old =
+        freePorts ? new OldCluster(List.of(deployment)) : oldCluster(deployment, oldFolders);
     for (String machine : Stream.concat(moves.keySet().stream(), gone.stream()).toList()) {
       if (moves.containsKey(machine)
           ? deployment.processesOn(machine).isEmpty()

@@ -1,9 +1,5 @@
 package obligo.cli.cluster;
 
-import obligo.node.report.RuleHistory;
-import obligo.client.Unavailable;
-import obligo.client.Refused;
-import obligo.client.Operator;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -16,6 +12,9 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import obligo.client.Operator;
+import obligo.client.Refused;
+import obligo.client.Unavailable;
 import obligo.formats.DurableFiles;
 import obligo.formats.Folders;
 import obligo.formats.PrivateFiles;
@@ -32,6 +31,7 @@ import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.Placement;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Timetable;
+import obligo.node.report.RuleHistory;
 import obligo.node.security.Grant;
 import obligo.node.security.Secrets;
 import obligo.sources.OffsetsAtBirth;

@@ -1,12 +1,12 @@
 package obligo.cli.operate;
 
-import obligo.node.deployment.StorageAssumptions;
-import obligo.node.deployment.Deployment;
 import java.io.IOException;
 import java.time.Duration;
 import obligo.cli.ConnectionOptions;
 import obligo.cli.Subcommand;
 import obligo.client.Operator;
+import obligo.node.deployment.Deployment;
+import obligo.node.deployment.StorageAssumptions;
 import obligo.node.deployment.WeakJournals;
 import obligo.node.report.ClusterStatus;
 import obligo.node.report.ReportJson;

@@ -77,7 +77,8 @@ class RestoredRulesTest {
     assertThat(versionAfter("--rules", history)).isEqualTo(3);
     assertThat(versionAfter("--rules", at("machine/data/log-1"))).isEqualTo(3);
 
-    Files.writeString(history, Files.readString(history).replaceFirst("(\"history\".{40})", "$1AAAA"));
+    Files.writeString(
+        history, Files.readString(history).replaceFirst("(\"history\".{40})", "$1AAAA"));
     assertThat(refusalOf(history)).contains("damaged");
     assertThat(refusalOf(at("backups"))).contains("holds neither");
     try (Shop other = Shop.create(at("other"), LOCAL)) {
@@ -102,7 +103,10 @@ class RestoredRulesTest {
   private static List<String> outcomes(Shop shop) throws InterruptedException {
     shop.sendBefore(500, 50, () -> true);
     List<Json> logged = shop.awaitVerdictsBefore(500);
-    return logged.stream().map(it -> Shop.outcome(it) + it.find("version").map(Json::integer)).sorted().toList();
+    return logged.stream()
+        .map(it -> Shop.outcome(it) + it.find("version").map(Json::integer))
+        .sorted()
+        .toList();
   }
 
   private void addNode(Shop shop, String name) throws IOException {

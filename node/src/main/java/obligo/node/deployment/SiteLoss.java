@@ -1,9 +1,9 @@
 package obligo.node.deployment;
 
-import java.util.function.Function;
-import java.util.Optional;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import obligo.model.BadInput;
 

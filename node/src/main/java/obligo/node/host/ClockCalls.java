@@ -1,7 +1,6 @@
 package obligo.node.host;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import obligo.formats.ByteWriter;

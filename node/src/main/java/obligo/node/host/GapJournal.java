@@ -1,14 +1,14 @@
 package obligo.node.host;
 
-import obligo.storage.journal.Batches;
-import obligo.model.DelayedEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import obligo.formats.BatchLimits;
 import obligo.model.Batch;
+import obligo.model.DelayedEvent;
 import obligo.model.Position;
 import obligo.model.SavedEpochs;
+import obligo.storage.journal.Batches;
 
 /**
  * What a {@link StandIn}'s monitor reads: one gap, which grows, around any {@link SurvivingEpochs}.

@@ -326,7 +326,8 @@ public final class Host implements AutoCloseable {
       case CONTROL -> control.serve(caller, request);
       case HANDOVER -> ownStandIns == null ? starting() : HandoverCalls.serve(request, ownStandIns);
       case CLOCK -> clockCalls.serve();
-      case ROLL_CALL -> ownWitness == null ? starting() : RollCall.serve(caller, request, ownWitness);
+      case ROLL_CALL ->
+          ownWitness == null ? starting() : RollCall.serve(caller, request, ownWitness);
       case JOURNAL_ENDS -> JournalEnds.serve(caller, request, cluster.seats(), control.replica());
       case ORIGIN -> OriginCalls.serve(request, time);
       case CALL_BACK -> CallBacks.serve(caller, monitoring);

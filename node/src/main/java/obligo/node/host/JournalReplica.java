@@ -117,7 +117,12 @@ public final class JournalReplica extends Replica {
     core = new NodeMonitors(this, journal.store()::open, wire);
     var ends = new JournalEnds(address.participant(), cluster.seats(), lost, transport);
     afterStandIn = new AfterStandIn(this, journal, lost, transport, ends);
-    close = new RecordedClose(this, journal, ends, new CloseWitnesses(address.participant(), cluster.seats(), lost.sparing(transport)));
+    close =
+        new RecordedClose(
+            this,
+            journal,
+            ends,
+            new CloseWitnesses(address.participant(), cluster.seats(), lost.sparing(transport)));
     monitors.start(
         (term, inbox) -> {
           SavedEpochs saved = journal.epochs(inbox, inbox::wake);
@@ -231,7 +236,8 @@ public final class JournalReplica extends Replica {
               } else if (lacksTheRules && UnheardRules.restsOnThem(outcome)) {
                 return new Outcome.Unavailable(name() + ": " + UnheardRules.WHY);
               }
-              return now instanceof JournalState.Unchecked unchecked && outcome instanceof Outcome.Refused
+              return now instanceof JournalState.Unchecked unchecked
+                      && outcome instanceof Outcome.Refused
                   ? new Outcome.Unavailable(name() + ": " + unchecked.why())
                   : outcome;
             })
@@ -397,7 +403,8 @@ public final class JournalReplica extends Replica {
       Optional<String> lost =
           handover.isEmpty() && isElected && !isLocal() ? checkAgainstTheLog() : Optional.empty();
       state =
-          state.moveTo(JournalState.of(handover, isElected, lost, isLocal() || journal.isChecked()));
+          state.moveTo(
+              JournalState.of(handover, isElected, lost, isLocal() || journal.isChecked()));
       return state;
     }
   }
@@ -408,7 +415,10 @@ public final class JournalReplica extends Replica {
     Optional<Standing> heard = core.standing().filter(_ -> leading());
     Optional<String> lost = heard.flatMap(this::lostBy).flatMap(loss::explanation);
     // A successor trusts a checked journal's note of the added fields, which a loss may have taken.
-    if (heard.isPresent() && lost.isEmpty() && !journal.isChecked() && hasNotedFieldsOf(heard.get())) {
+    if (heard.isPresent()
+        && lost.isEmpty()
+        && !journal.isChecked()
+        && hasNotedFieldsOf(heard.get())) {
       journal.markChecked();
     }
     return lost;

@@ -1,11 +1,11 @@
 package obligo.node.host;
 
-import java.util.function.Supplier;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import obligo.engine.Tuning;
 import obligo.engine.heap.ProcessHeap;
 import obligo.engine.store.MemoryStateStore;

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a copy of a lost node's journal has beyond the verdict log. Its {@link StandIn} must start
- * the instances of those epochs before it ends any as a gap, since nobody can start them afterwards.
- * It takes one page, and leaves the next to a fresh stand-in, which bounds its memory.
+ * the instances of those epochs before it ends any as a gap, since nobody can start them
+ * afterwards. It takes one page, and leaves the next to a fresh stand-in, which bounds its memory.
  */
 final class SurvivingEpochs {
   /** Stored batches that follow on from each other. */
@@ -46,9 +46,7 @@ final class SurvivingEpochs {
               .map(seat -> SurvivorCalls.page(transport, seat, node, epoch).thenApply(this::decode))
               .orElseGet(() -> CompletableFuture.completedFuture(new Page(List.of(), true)));
     }
-    return page.state() == Future.State.SUCCESS
-        ? Optional.of(page.resultNow())
-        : Optional.empty();
+    return page.state() == Future.State.SUCCESS ? Optional.of(page.resultNow()) : Optional.empty();
   }
 
   private Page decode(byte[] stored) {

@@ -1,6 +1,5 @@
 package obligo.node.http;
 
-import obligo.node.report.RuleHistory;
 import static obligo.node.http.Operation.Access.ANYONE;
 import static obligo.node.http.Operation.Access.ANY_TOKEN;
 import static obligo.node.http.Operation.Access.OPERATOR;
@@ -20,6 +19,7 @@ import obligo.node.deployment.Directory;
 import obligo.node.host.Host;
 import obligo.node.inquiry.Inquiry;
 import obligo.node.inquiry.NoSuchInstance;
+import obligo.node.report.RuleHistory;
 import obligo.node.security.Keyring;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

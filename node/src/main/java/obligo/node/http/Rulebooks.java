@@ -1,6 +1,5 @@
 package obligo.node.http;
 
-import obligo.node.report.RuleHistory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -32,6 +31,7 @@ import obligo.node.report.ClusterStatus;
 import obligo.node.report.LateStart;
 import obligo.node.report.ReportJson;
 import obligo.node.report.RuleChange;
+import obligo.node.report.RuleHistory;
 import obligo.node.report.RuleVersions;
 import obligo.node.report.Stragglers;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package obligo.node.http;
 
-import obligo.formats.Json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
+import obligo.formats.Json;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Directory;
 import obligo.node.host.Depth;

@@ -16,8 +16,7 @@ public record RuleHistory(int version, String history) {
 
   public static RuleHistory of(ControlState state) {
     return new RuleHistory(
-        state.rulebook().version(),
-        Base64.getEncoder().encodeToString(ControlImage.encode(state)));
+        state.rulebook().version(), Base64.getEncoder().encodeToString(ControlImage.encode(state)));
   }
 
   /** Throws {@link BadInput} if it is damaged. */

@@ -166,7 +166,8 @@ class MovesTest {
         .singleElement()
         .asString()
         .contains("the machine m1");
-    Deployment local = spread.withSettings(Settings.DEFAULT.withJournal(Settings.JournalMode.LOCAL));
+    Deployment local =
+        spread.withSettings(Settings.DEFAULT.withJournal(Settings.JournalMode.LOCAL));
     assertThat(new StorageAssumptions(local).lines()).anyMatch(it -> it.contains("only copy"));
   }
 

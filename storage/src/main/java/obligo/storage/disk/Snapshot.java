@@ -1,6 +1,5 @@
 package obligo.storage.disk;
 
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -15,6 +14,7 @@ import obligo.formats.Format;
 import obligo.formats.UnreadableData;
 import obligo.model.BadInput;
 import obligo.verdicts.shelf.ShelfManifest;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /**

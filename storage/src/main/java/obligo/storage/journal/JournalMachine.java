@@ -1,6 +1,5 @@
 package obligo.storage.journal;
 
-import obligo.model.Position;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,6 +23,7 @@ import obligo.formats.Format;
 import obligo.formats.UnsealedEvents;
 import obligo.model.Batch;
 import obligo.model.Event;
+import obligo.model.Position;
 import obligo.storage.KnownFields;
 import obligo.storage.Recovery;
 import obligo.storage.Settings;

@@ -1,6 +1,5 @@
 package obligo.storage.journal;
 
-import obligo.formats.ByteWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -16,6 +15,7 @@ import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import obligo.formats.BatchBytes;
+import obligo.formats.ByteWriter;
 import obligo.model.Batch;
 import obligo.model.DelayedEvent;
 import obligo.model.SavedEpochs;

@@ -189,8 +189,7 @@ public final class Peers {
     ByteWriter out = request(group, call);
     body.accept(out);
     if (blocks(call, to)) {
-      return CompletableFuture.failedFuture(
-          new IOException(this + " does without seat " + to));
+      return CompletableFuture.failedFuture(new IOException(this + " does without seat " + to));
     }
     return transport
         .call(group.seats().get(to), group.participant(), out.toByteArray())

@@ -1,7 +1,5 @@
 package obligo.storage.raft;
 
-import obligo.storage.disk.Pieces;
-import java.util.function.Predicate;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -16,12 +14,14 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.storage.ReplicaStatus;
 import obligo.storage.ReplicaStatus.Phase;
 import obligo.storage.Settings;
+import obligo.storage.disk.Pieces;
 import obligo.storage.disk.ReplicaFolder;
 import obligo.verdicts.shelf.ShelfFile;
 

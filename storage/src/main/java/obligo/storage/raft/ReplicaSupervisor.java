@@ -1,6 +1,5 @@
 package obligo.storage.raft;
 
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +17,7 @@ import obligo.storage.Settings;
 import obligo.storage.disk.Archive;
 import obligo.storage.disk.ReplicaFolder;
 import obligo.storage.disk.Snapshot;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
