@@ -47,9 +47,9 @@ public enum Format {
    * to the coder's learnt probabilities and to compiled triggers, so those are part of this format.
    * Version 9 adds to a change of rules the epoch from which its states are followed. In version
    * 10, evidence may name a node that its version lacks, and a change may spare nodes from its
-   * abandonment.
+   * abandonment. Version 11 adds the verdicts of late events under rules that are no longer in force.
    */
-  VERDICT_RECORDS(Scope.STORED, 'R', 7, 10),
+  VERDICT_RECORDS(Scope.STORED, 'R', 7, 11),
 
   /** The verdict log's old open instances: their records, files and parts of a snapshot. */
   SHELF(Scope.STORED, 'O', 1),

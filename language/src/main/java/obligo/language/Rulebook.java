@@ -31,6 +31,7 @@ public record Rulebook(List<Version> versions) {
    *     by this version or before it
    * @param isAdopted whether the partition that this book is from had lost the version in a restore
    *     and got it back from another, as it could at format level 1. It is no part of the id
+   * @param removed the names of the rules of events that earlier versions have, and this one lacks
    */
   public record Version(
       int number,
@@ -41,7 +42,8 @@ public record Rulebook(List<Version> versions) {
       List<String> abandoned,
       boolean isAdopted,
       RuleStarts starts,
-      Circumstances circumstances) {
+      Circumstances circumstances,
+      Deferred<List<String>> removed) {
     /** The states that it adds begin at this epoch, unknown. */
     public long statesFrom() {
       return Math.min(circumstances.present(), start);
@@ -50,6 +52,21 @@ public record Rulebook(List<Version> versions) {
     /** This may take a while before the start, so only a spare thread should ask then. */
     public RuleSet ruleSet() {
       return compilation.get();
+    }
+
+    /**
+     * What the rules' numbers mean in the verdicts of its epochs. The removed ones follow its own,
+     * since a late event may have happened while they were in force. It compiles the version.
+     */
+    public List<String> ruleNames() {
+      return Stream.concat(ruleSet().rules().stream().map(Rule::name), removed.get().stream())
+          .toList();
+    }
+
+    /** One of the {@link #ruleNames}. */
+    public String ruleName(int number) {
+      List<Rule> own = ruleSet().rules();
+      return number < own.size() ? own.get(number).name() : removed.get().get(number - own.size());
     }
   }
 
@@ -65,7 +82,8 @@ public record Rulebook(List<Version> versions) {
                 List.of(),
                 false,
                 RuleStarts.OF_THE_FIRST_VERSION,
-                Circumstances.NONE)));
+                Circumstances.NONE,
+                Deferred.of(List.of()))));
   }
 
   /**
@@ -95,7 +113,8 @@ public record Rulebook(List<Version> versions) {
             revision.abandoned(),
             isAdopted,
             starts,
-            revision.circumstances());
+            revision.circumstances(),
+            new Deferred<>(() -> removedIn(next.get())));
     return new Rulebook(Stream.concat(versions.stream(), Stream.of(version)).toList());
   }
 
@@ -196,6 +215,20 @@ public record Rulebook(List<Version> versions) {
   private RuleSet compileAll() {
     versions.forEach(Version::ruleSet);
     return versions.getLast().ruleSet();
+  }
+
+  /** For the version after this book's last. The order is part of the verdict log's format. */
+  private List<String> removedIn(RuleSet next) {
+    versions.forEach(version -> version.removed().get()); // Oldest first, as in compileAll.
+    Version last = versions.getLast();
+    Set<String> kept = next.rulesByName().keySet();
+    return Stream.concat(
+            last.removed().get().stream(),
+            last.ruleSet().rules().stream()
+                .filter(rule -> rule.trigger() instanceof Trigger.OnEvent)
+                .map(Rule::name))
+        .filter(name -> !kept.contains(name))
+        .toList();
   }
 
   /** The events that every version has. */

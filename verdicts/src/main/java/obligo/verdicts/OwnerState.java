@@ -10,6 +10,7 @@ import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.model.VerdictSink;
 import obligo.verdicts.Message.Envelope;
+import obligo.verdicts.pending.FormerRuleVerdict;
 import obligo.verdicts.pending.PendingInstances;
 import obligo.verdicts.pending.PendingSnapshot;
 import obligo.verdicts.pending.Report;
@@ -391,6 +392,9 @@ final class OwnerState {
     pending.check(report);
     return () -> {
       pending.follow(report, versionLog.overruling(sink));
+      for (FormerRuleVerdict it : report.ofFormerRules()) {
+        sink.accept(it.rule(), owner, it.epoch(), it.index(), it.verdict(), it.evidence());
+      }
       if (report.checkpoint() != null) {
         checkpoint = report.checkpoint();
       }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
@@ -18,6 +20,7 @@ import obligo.model.BadInput;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.verdicts.pending.EpochInstances;
+import obligo.verdicts.pending.FormerRuleVerdict;
 import obligo.verdicts.pending.PendingInstances;
 import obligo.verdicts.pending.PendingSnapshot;
 import obligo.verdicts.pending.Report;
@@ -143,8 +146,45 @@ class FuzzTest {
     assertThatThrownBy(
             () ->
                 pending.check(
-                    new Report(1, 0, 0, new Selection.All(), List.of(), again.decided(), null)))
+                    new Report(1, 0, 0, new Selection.All(), List.of(), again.decided(), List.of(), null)))
         .hasMessageContaining("decides what is not open");
+  }
+
+  @Test
+  void norDoesItTakeASecondOfAFormerRule() {
+    var rules = Rulebook.of(Samples.compile("rule r on h: hold at all expect ping at b"));
+    var pending = new PendingInstances(Samples.LAYOUT, 0, rules);
+    pending.declare(0, List.of());
+    var old = new FormerRuleVerdict(0, 0, 0, Verdict.MET, null);
+    var fresh = new FormerRuleVerdict(1, 0, 0, Verdict.MET, null);
+    var early = new FormerRuleVerdict(2, 0, 0, Verdict.MET, null);
+    Consumer<List<FormerRuleVerdict>> check =
+        all -> pending.check(new Report(2, 0, 0, new Selection.All(), List.of(), List.of(), all, null));
+
+    check.accept(List.of(fresh));
+    for (var wrong : List.of(List.of(old), List.of(early), List.of(fresh, fresh))) {
+      assertThatThrownBy(() -> check.accept(wrong)).hasMessageContaining("a former rule");
+    }
+  }
+
+  @Test
+  void whatIsDecidedAsItIsDeclaredIsInTheSameReportHoweverMuchFollows() {
+    var rules = Rulebook.of(Samples.compile("rule r on h: hold at all expect ping at b"));
+    var owner = new PendingInstances(Samples.LAYOUT, 0, rules);
+    var many = Collections.nCopies(70_000, Samples.hold(new Random(1)));
+    for (int epoch = 0; epoch < 3; epoch++) {
+      owner.decide(Objects.requireNonNull(owner.declare(epoch, many)), 0, 0, Verdict.UNDECIDED, null);
+      owner.decideFormerRules(List.of(new FormerRuleVerdict(epoch, 0, 1, Verdict.MET, null)));
+    }
+
+    assertThat(owner.cut())
+        .hasSize(3)
+        .allSatisfy(
+            report -> {
+              EpochInstances declared = report.declared().getFirst().epochInstances();
+              assertThat(report.decided()).map(it -> it.epochInstances).containsExactly(declared);
+              assertThat(report.ofFormerRules()).map(FormerRuleVerdict::epoch).containsExactly(declared.epoch());
+            });
   }
 
   @Test

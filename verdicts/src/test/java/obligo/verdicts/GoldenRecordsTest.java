@@ -24,9 +24,11 @@ import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.model.Event;
 import obligo.model.Evidence;
+import obligo.model.Evidence;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 import obligo.verdicts.pending.EpochInstances;
+import obligo.verdicts.pending.FormerRuleVerdict;
 import obligo.verdicts.pending.PendingInstances;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Assertions;
@@ -160,6 +162,42 @@ class GoldenRecordsTest {
     var restored = new VerdictStateMachine(Samples.LAYOUT, 0, rulebook);
     restored.load(new ByteArrayInputStream(snapshot.toByteArray()));
     GOLDEN.pin("postponed.txt", before + replay(restored, all.subList(inSnapshot, all.size()), 1));
+  }
+
+  @Test
+  void verdictsOfFormerRulesAreWrittenAndReadAsTheyWere() {
+    var log = new Log(rulebook);
+    var commands = new ByteWriter();
+    log.onCommand = commands::writeBytes;
+    log.begin();
+    VerdictProducer producer = log.leaseAsInTheSamples();
+    var evidence = new Evidence(Samples.hold(new Random(5)), "it came late");
+    producer.pending().declare(7, List.of());
+    producer
+        .pending()
+        .decideFormerRules(
+            List.of(
+                new FormerRuleVerdict(7, 0, 2, Verdict.MET, null),
+                new FormerRuleVerdict(7, 0, 3, Verdict.BROKEN, evidence),
+                new FormerRuleVerdict(7, 9, 1, Verdict.UNDECIDED, evidence)));
+    report(log, 0, producer);
+    GOLDEN.pin("former-commands", commands.toByteArray());
+
+    var stateMachine = new VerdictStateMachine(Samples.LAYOUT, 0, rulebook);
+    GOLDEN.pin("former.txt", replay(stateMachine, split(commands.toByteArray()), 2));
+  }
+
+  @Test
+  void aLogAndASnapshotOfLevelSevenGiveTheSameVerdictsUnderTheSameNumbers() throws IOException {
+    Golden old = Golden.of("verdict-records.10");
+    List<byte[]> commands = split(old.sample("commands", Assertions::fail));
+    List<byte[]> later = commands.subList(COMMANDS_IN_SNAPSHOT, commands.size());
+    var rules = Rulebook.of(Samples.compile(old.text("rules.obl", Assertions::fail)));
+    var stateMachine = new VerdictStateMachine(Samples.LAYOUT, 0, rules);
+
+    old.pin("before-snapshot.txt", replay(stateMachine, commands.subList(0, COMMANDS_IN_SNAPSHOT)));
+    stateMachine.load(new ByteArrayInputStream(old.sample("snapshot", Assertions::fail)));
+    old.pin("after-snapshot.txt", replay(stateMachine, later));
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.engine.gate.Overflow;
+import obligo.engine.late.FormerRules;
 import obligo.engine.late.LateTriggers;
 import obligo.engine.live.Chosen;
 import obligo.engine.owner.Handover;
@@ -310,7 +311,9 @@ public final class EventOwner {
       producer.writeNews(nowMs);
     }
     int most = LateTriggers.limitSlice(epoch, pending.restFrom(), paths.instancesASlice());
-    owe(epoch, () -> pending.declare(epoch.epoch(), epoch.events(), most, selection));
+    FormerRules.Slice former = FormerRules.nextSlice(pending, epoch);
+    owe(epoch, () -> pending.declare(epoch.epoch(), epoch.events(), former.end(), most, selection));
+    pending.decideFormerRules(former.verdicts());
     present = epoch.epoch() + 1;
     long through = Math.min(epoch.through(), end - 1);
     if (pending.restFrom() == 0 && through > epoch.epoch()) {
@@ -372,7 +375,7 @@ public final class EventOwner {
     EpochInstances all = declaration.get();
     declared = all == null ? null : new Owed(all, epoch, firstEntry);
     if (all != null) {
-      var _ = LateTriggers.giveUp(pending, epoch, all, firstEntry);
+      LateTriggers.giveUp(pending, epoch, all, firstEntry);
     }
   }
 

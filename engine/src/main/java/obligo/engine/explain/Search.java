@@ -20,6 +20,7 @@ import obligo.language.Literal;
 import obligo.language.Rule;
 import obligo.language.Trigger;
 import obligo.language.Value;
+import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.EventType;
 import obligo.model.Field;
@@ -35,7 +36,7 @@ public final class Search {
 
   /** An event, and where it is in its node's journal. */
   public record Hit(long epoch, int index, Map<String, Object> event, int delay) {
-    /** Only {@link Search#at} says by how many epochs an event came late. */
+    /** Only a journal says by how many epochs an event came late. */
     public Hit(long epoch, int index, Map<String, Object> event) {
       this(epoch, index, event, 0);
     }
@@ -180,14 +181,18 @@ public final class Search {
       if (!mayGoOn.getAsBoolean()) {
         return new Result(journal.first(), epoch, hits);
       }
-      List<Event> events =
-          journal.mayHold(epoch, stored::occurIn) ? journal.readSoFar(epoch).events() : List.of();
+      if (!journal.mayHold(epoch, stored::occurIn)) {
+        continue;
+      }
+      Batch saved = journal.readSoFar(epoch);
+      List<Event> events = saved.events();
       for (int index = events.size() - 1; index >= 0; index--) {
         if (matches(events.get(index))) {
           if (hits.size() == limit || bytes >= MAX_BYTES) {
             return new Result(journal.first(), epoch, hits);
           }
-          hits.add(new Hit(epoch, index, json.members(EvidenceTexts.cut(events.get(index)))));
+          Map<String, Object> members = json.members(EvidenceTexts.cut(events.get(index)));
+          hits.add(new Hit(epoch, index, members, LateTriggers.delayOf(saved, index)));
           bytes += hits.getLast().bytes();
         }
       }

@@ -9,6 +9,7 @@ import obligo.language.Rulebook;
 import obligo.language.Truth;
 import obligo.language.Value;
 import obligo.model.Batch;
+import obligo.model.Deferred;
 import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.model.Verdict;
@@ -24,7 +25,7 @@ public final class LateTriggers {
   public static final String REASON = "the triggering event came late";
 
   /** Each keeps its evidence in the heap until it is reported. */
-  private static final int MOST_A_SLICE = 1 << 14;
+  static final int MOST_A_SLICE = 1 << 14;
 
   /** Checkpoints and stored rows have room for this, which is most of a year. */
   private static final int LONGEST_DELAY = 1 << 28;
@@ -44,28 +45,36 @@ public final class LateTriggers {
     return firstEvent < epoch.lateEvents() ? Math.min(MOST_A_SLICE, mostInstances) : mostInstances;
   }
 
-  /** For a slice that has just been declared. Returns the first of its entries that is not late. */
-  public static int giveUp(
+  /** For a slice that has just been declared. */
+  public static void giveUp(
       PendingInstances pending, Batch epoch, EpochInstances instances, int firstEntry) {
-    int entry = firstEntry;
-    for (; entry < instances.size() && instances.index(entry) < epoch.lateEvents(); entry++) {
-      Event trigger = epoch.events().get(instances.index(entry));
+    var former = new FormerRules(pending, epoch);
+    for (int entry = firstEntry;
+        entry < instances.size() && instances.index(entry) < epoch.lateEvents();
+        entry++) {
+      int index = instances.index(entry);
+      Event trigger = epoch.events().get(index);
       Rulebook.Version version = pending.rulebook().inForceAt(instances.epoch());
-      long earliest = epoch.epoch() - epoch.marks().delays().get(instances.index(entry)).most();
+      long earliest = epoch.epoch() - epoch.marks().delays().get(index).most();
       var late = new Evidence(trigger, REASON);
       var broken = new Evidence(trigger, "the triggering event breaks the rule by itself");
+      var truthsThen = new Deferred<>(() -> former.truthsThen(index));
       for (int slot = 0, slots = instances.slots(entry); slot < slots; slot++) {
-        Rule rule = version.ruleSet().rules().get(instances.rule(entry, slot));
-        boolean isItsRule =
-            version.starts().of(instances.rule(entry, slot)) <= earliest
-                || isInForce(rule, earliest, epoch.epoch(), pending.rulebook());
-        switch (isItsRule ? truthInAnyEpoch(rule.formula(), trigger) : Truth.UNKNOWN) {
+        int number = instances.rule(entry, slot);
+        Rule rule = version.ruleSet().rules().get(number);
+        if (version.starts().of(number) > earliest
+            && !isInForce(rule, earliest, epoch.epoch(), pending.rulebook())) {
+          Truth then = truthsThen.get().getOrDefault(number, Truth.UNKNOWN);
+          pending.decide(
+              instances, entry, slot, FormerRules.verdictOf(then), former.evidenceOf(then, index));
+          continue;
+        }
+        switch (truthInAnyEpoch(rule.formula(), trigger)) {
           case TRUE -> pending.decide(instances, entry, slot, Verdict.MET, late);
           case FALSE -> pending.decide(instances, entry, slot, Verdict.BROKEN, broken);
           case UNKNOWN -> {
             // Nobody knows its place among the events of its own epoch.
-            if (delayOf(epoch, instances.index(entry)) == 0
-                || !isItsRule
+            if (delayOf(epoch, index) == 0
                 || earliest < 0
                 || Boundary.readsTheTriggersPlace(rule.formula())) {
               pending.decide(instances, entry, slot, Verdict.UNDECIDED, late);
@@ -74,7 +83,6 @@ public final class LateTriggers {
         }
       }
     }
-    return entry;
   }
 
   /** Whether a rule of the last epoch's has had instances, in that form, since the first. */

@@ -3,10 +3,8 @@ package obligo.node.host;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
-import obligo.language.Rule;
 import obligo.language.Rulebook;
 import obligo.model.EpochOffset;
 import obligo.model.Reclaimable;
@@ -22,7 +20,7 @@ final class RuleTally {
   /**
    * What the rules' numbers mean in one version.
    *
-   * @param decidableAfter at {@code rule * KINDS + verdict}
+   * @param decidableAfter at {@code rule * KINDS + verdict}, for the version's own rules
    */
   @SuppressWarnings("ArrayRecordComponent")
   private record Tables(long[][] countsByRule, long[] decidableAfter) {}
@@ -49,7 +47,8 @@ final class RuleTally {
         inUse[version.number() - 1] = tables;
       }
       tables.countsByRule[rule][verdict.ordinal()]++;
-      long after = tables.decidableAfter[rule * KINDS + verdict.ordinal()];
+      int at = rule * KINDS + verdict.ordinal();
+      long after = at < tables.decidableAfter.length ? tables.decidableAfter[at] : Stopwatch.UNKNOWN;
       if (after != Stopwatch.UNKNOWN) {
         decidableAt.accept(epoch + after);
       }
@@ -59,16 +58,16 @@ final class RuleTally {
   private Tables tablesOf(Rulebook.Version version) {
     return tablesByVersion
         .computeIfAbsent(
-            version.number(), _ -> new Reclaimable<>(() -> tablesOf(version.ruleSet().rules())))
+            version.number(), _ -> new Reclaimable<>(() -> makeTables(version)))
         .get();
   }
 
-  private Tables tablesOf(List<Rule> rules) {
+  private Tables makeTables(Rulebook.Version version) {
     return new Tables(
-        rules.stream()
-            .map(rule -> counts.computeIfAbsent(rule.name(), _ -> new long[KINDS]))
+        version.ruleNames().stream()
+            .map(name -> counts.computeIfAbsent(name, _ -> new long[KINDS]))
             .toArray(long[][]::new),
-        Stopwatch.decidableAfter(rules));
+        Stopwatch.decidableAfter(version.ruleSet().rules()));
   }
 
   /** A count for each verdict. */

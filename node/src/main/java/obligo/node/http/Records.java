@@ -7,11 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import obligo.engine.durable.StoredSearch;
 import obligo.engine.explain.JournalAnswer.Span;
 import obligo.engine.explain.JournalQuery;
@@ -272,27 +274,31 @@ final class Records {
   private Findings.Event instancesOf(int node, Search.Hit hit, LogPartition log) {
     Event event = new EventJson(vocabulary()).of(hit.event());
     long epoch = Math.max(0, cluster.offset().internal(hit.epoch()));
-    Rulebook.Version version = log.rulebook().inForceAt(epoch);
-    List<Rule> rules = version.ruleSet().rules();
-    List<Integer> triggered =
-        IntStream.range(0, rules.size())
-            .filter(rule -> version.starts().of(rule) <= epoch)
-            .filter(rule -> Search.hitTriggers(event, node, rules.get(rule)))
-            .boxed()
-            .toList();
+    List<String> names = log.rulebook().inForceAt(epoch).ruleNames();
+    Map<Integer, Rule> triggered = new TreeMap<>();
+    // A late event also has the instances of the rules that were in force when it happened.
+    for (long at : LongStream.of(epoch, Math.max(0, epoch - hit.delay())).distinct().toArray()) {
+      Rulebook.Version version = log.rulebook().inForceAt(at);
+      List<Rule> rules = version.ruleSet().rules();
+      IntStream.range(0, rules.size())
+          .filter(rule -> version.starts().of(rule) <= at)
+          .mapToObj(rules::get)
+          .filter(rule -> Search.hitTriggers(event, node, rule))
+          .forEach(rule -> triggered.put(names.indexOf(rule.name()), rule));
+    }
     List<Findings.Instance> instances =
         read(
             mayGoOn -> {
               var search = new LogSearch(log, node, hit.epoch(), hit.index(), mayGoOn);
-              Map<Integer, LogSearch.Entry> logged = search.find(Set.copyOf(triggered));
-              return triggered.stream()
+              Map<Integer, LogSearch.Entry> logged = search.find(triggered.keySet());
+              return triggered.entrySet().stream()
                   .map(
-                      rule ->
-                          !logged.containsKey(rule)
-                                  && Search.needsWholeTexts(event, rules.get(rule))
-                              ? Findings.Instance.perhapsNone(rules.get(rule).name())
+                      it ->
+                          !logged.containsKey(it.getKey())
+                                  && Search.needsWholeTexts(event, it.getValue())
+                              ? Findings.Instance.perhapsNone(it.getValue().name())
                               : Findings.Instance.of(
-                                  rules.get(rule).name(), logged.get(rule), search))
+                                  it.getValue().name(), logged.get(it.getKey()), search))
                   .toList();
             });
     return new Findings.Event(

@@ -104,7 +104,7 @@ public final class EvidenceSearch {
     Event trigger = evidence == null ? null : evidence.trigger();
     if (evidence != null && trigger != null && search.matchesEvidence(trigger)) {
       String name =
-          log.rulebook().inForceAt(offset.internal(at.epoch)).ruleSet().rules().get(rule).name();
+          log.rulebook().inForceAt(offset.internal(at.epoch)).ruleName(rule);
       found
           .computeIfAbsent(
               at,

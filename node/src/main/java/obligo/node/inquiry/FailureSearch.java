@@ -7,6 +7,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
@@ -111,7 +112,7 @@ public final class FailureSearch {
     var probe = new VerdictProbe(VerdictProbe.UNMET, since.oldestInDoubt(), asked.to());
     VerdictSink ifRecent =
         (rule, node, epoch, index, verdict, evidence) -> {
-          if (since.mayInclude(versionAt(epoch).ruleSet().rules().get(rule), epoch)) {
+          if (ruleAt(epoch, rule).filter(it -> since.mayInclude(it, epoch)).isPresent()) {
             newestInChunk = epoch;
             keep(rule, node, epoch, index, verdict, evidence);
           }
@@ -137,12 +138,7 @@ public final class FailureSearch {
   /** Each version numbers its rules anew. */
   private List<List<Long>> keysOfTheRule() {
     return log.rulebook().versions().stream()
-        .map(
-            it ->
-                it.ruleSet().rules().stream()
-                    .map(rule -> rule.name())
-                    .toList()
-                    .indexOf(asked.rule()))
+        .map(it -> it.ruleNames().indexOf(asked.rule()))
         .filter(number -> number >= 0)
         .distinct()
         .map(number -> List.of(VerdictProbe.keyOfRule(number)))
@@ -151,13 +147,12 @@ public final class FailureSearch {
 
   private void keep(
       int rule, int node, long epoch, int index, Verdict verdict, @Nullable Evidence evidence) {
-    Rule judged = versionAt(epoch).ruleSet().rules().get(rule);
-    String name = judged.name();
+    String name = versionAt(epoch).ruleName(rule);
     Count count = counts.computeIfAbsent(name, _ -> new Count());
     count.broken += verdict == Verdict.BROKEN ? 1 : 0;
     count.undecided += verdict == Verdict.UNDECIDED ? 1 : 0;
     count.epoch = Math.max(count.epoch, epoch);
-    long rank = asked.byLog() ? loggedFrom(judged, epoch, verdict) : epoch;
+    long rank = asked.byLog() ? loggedFrom(rule, epoch, verdict) : epoch;
     count.rank = Math.max(count.rank, rank);
     counted++;
     if ((asked.rule().isEmpty() || asked.rule().equals(name))
@@ -176,13 +171,21 @@ public final class FailureSearch {
   }
 
   /** The latest epoch that is known to have come before a verdict of this block was logged. */
-  private long loggedFrom(Rule rule, long epoch, Verdict verdict) {
+  private long loggedFrom(int rule, long epoch, Verdict verdict) {
     long after =
-        verdict == Verdict.BROKEN
-            ? brokenAfter.computeIfAbsent(
-                rule, it -> Decidability.after(it.formula(), Verdict.BROKEN).orElse(0))
-            : 0;
+        ruleAt(epoch, rule).filter(_ -> verdict == Verdict.BROKEN).map(this::brokenAfter).orElse(0L);
     return Math.max(epoch + after, Math.max(newestInChunk, blockLoggedFrom));
+  }
+
+  private long brokenAfter(Rule rule) {
+    return brokenAfter.computeIfAbsent(
+        rule, it -> Decidability.after(it.formula(), Verdict.BROKEN).orElse(0));
+  }
+
+  /** Empty for a rule that had been removed by then, whose trigger came late. */
+  private Optional<Rule> ruleAt(long epoch, int number) {
+    List<Rule> rules = versionAt(epoch).ruleSet().rules();
+    return number < rules.size() ? Optional.of(rules.get(number)) : Optional.empty();
   }
 
   private Rulebook.Version versionAt(long epoch) {

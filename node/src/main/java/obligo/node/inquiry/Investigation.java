@@ -50,9 +50,15 @@ public final class Investigation {
   private final Wanted wanted;
   private final EventJson events;
   private final Rulebook rulebook;
-  private final Version version;
-  private final ExplainedRule rule;
   private final long epoch;
+
+  /** The version in which the log numbers its rule. */
+  private final Version logging;
+
+  /** The version that judges it, which is an earlier one if its trigger came late. */
+  private Version version;
+
+  private ExplainedRule rule;
 
   /** By how many epochs the trigger came late, if its journal has said so. */
   private int delay;
@@ -63,13 +69,13 @@ public final class Investigation {
     events = new EventJson(sources.vocabulary());
     rulebook = sources.rulebook();
     Version asked = rulebook.inForceAt(sources.offset().internal(wanted.epoch.orElse(Epochs.MAX)));
-    Rule named =
-        ruleIn(asked)
-            .orElseThrow(
-                () ->
-                    new NoSuchInstance(
-                        "there is no rule %s in version %d of the rules"
-                            .formatted(Json.quote(wanted.rule), asked.number())));
+    Version holding =
+        rulebook.versions().subList(0, asked.number()).reversed().stream()
+            .limit(wanted.node != NONE && asked.ruleNames().contains(wanted.rule) ? asked.number() : 1)
+            .filter(each -> ruleIn(each).isPresent())
+            .findFirst()
+            .orElseThrow(() -> noSuchRuleIn(asked));
+    Rule named = ruleIn(holding).orElseThrow();
     if (named.trigger() instanceof Trigger.OnEvent == (wanted.node == NONE)) {
       throw new BadInput(
           wanted.node == NONE
@@ -77,7 +83,8 @@ public final class Investigation {
               : "no event triggers " + named.name() + ", so give no node and no index");
     }
     boolean once = named.trigger() instanceof Trigger.OnStart;
-    version = once ? firstWith(named, asked) : asked;
+    version = once ? firstWith(named, asked) : holding;
+    logging = once ? version : asked;
     epoch =
         once
             ? sources.offset().external(version.start())
@@ -85,10 +92,19 @@ public final class Investigation {
                 () -> new BadInput(named.name() + " has many instances, so give an epoch"));
     long begins =
         sources.offset().external(version.starts().of(version.ruleSet().rules().indexOf(named)));
-    if (version.number() > 1 && epoch < begins) {
+    // Only an event that came late has a verdict of a rule that is not in force.
+    if (version.number() > 1 && epoch < begins && (wanted.node == NONE || logged() == null)) {
       throw new NoSuchInstance(named.name() + " starts only at epoch " + begins);
+    } else if (version.number() < logging.number() && logged() == null) {
+      throw noSuchRuleIn(asked);
     }
     rule = new PlannedRule(version.ruleSet(), named, sources.vocabulary().topology());
+  }
+
+  private NoSuchInstance noSuchRuleIn(Version asked) {
+    return new NoSuchInstance(
+        "there is no rule %s in version %d of the rules"
+            .formatted(Json.quote(wanted.rule), asked.number()));
   }
 
   public Explanation explain() {
@@ -123,6 +139,7 @@ public final class Investigation {
     String where = "index %d of epoch %d at %s".formatted(wanted.index, epoch, node);
     Event trigger =
         saved.get().hits().stream().map(hit -> events.of(hit.event())).findFirst().orElse(null);
+    saved.get().hits().forEach(hit -> goBackBy(hit.delay()));
     if (trigger == null || !Search.triggers(trigger, wanted.node, rule.rule())) {
       if (logged() != null) {
         return fromTheLog("The journal of " + node + " has lost the triggering event.");
@@ -132,8 +149,18 @@ public final class Investigation {
               ? "no event has " + where + ", or that epoch is still open"
               : "the event with " + where + " does not trigger " + wanted.rule);
     }
-    delay = saved.get().hits().getFirst().delay();
     return tell(trigger);
+  }
+
+  /** A trigger that came late is judged by the form that its rule had when it happened. */
+  private void goBackBy(int epochs) {
+    delay = epochs;
+    Version then = rulebook.inForceAt(Math.max(0, sources.offset().internal(epoch) - epochs));
+    Optional<Rule> former = ruleIn(then).filter(it -> !it.meansTheSameAs(rule.rule()));
+    if (former.isPresent() && former.get().trigger() instanceof Trigger.OnEvent) {
+      version = then;
+      rule = new PlannedRule(then.ruleSet(), former.get(), sources.vocabulary().topology());
+    }
   }
 
   private Explanation tell(Event trigger) {
@@ -188,7 +215,7 @@ public final class Investigation {
   }
 
   private LogSearch.@Nullable Entry logged() {
-    int number = version.ruleSet().rules().indexOf(ruleIn(version).orElseThrow());
+    int number = logging.ruleNames().indexOf(wanted.rule);
     return sources.logged(number, wanted.node, epoch, wanted.index).orElse(null);
   }
 

@@ -20,7 +20,6 @@ import obligo.formats.VerdictFilter;
 import obligo.formats.VerdictFrame;
 import obligo.formats.VerdictQuery;
 import obligo.formats.Versions;
-import obligo.language.Rule;
 import obligo.language.Rulebook;
 import obligo.model.EpochTimes;
 import obligo.model.Verdict;
@@ -213,12 +212,11 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
   }
 
   private VerdictFrame.Version frameOf(Rulebook.Version version) {
-    List<String> names = version.ruleSet().rules().stream().map(Rule::name).toList();
     List<String> nodes = version.ruleSet().topology().nodes();
     return new VerdictFrame.Version(
         version.number(),
         cluster.offset().external(version.start()),
-        names,
+        version.ruleNames(),
         version.ruleSet().schema(),
         nodes.size() > cluster.layout().nodes() ? nodes : List.of());
   }

@@ -34,7 +34,6 @@ import obligo.testbed.oracle.RandomCase;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * A late event's instances are undecided if they need its epoch, and all others are as they would
@@ -46,8 +45,7 @@ class LateTriggersTest {
   /** As by arrival, and so slight that it changes no match. */
   private static final Batch.Delay WITHIN_ITS_EPOCH = new Batch.Delay(0, 0);
 
-  @ParameterizedTest
-  @EnumSource
+  @Test
   void inRandomCases() {
     long changed = 0;
     for (int seed = 0; seed < SEEDS; seed++) {
@@ -62,8 +60,7 @@ class LateTriggersTest {
     assertThat(changed).isPositive();
   }
 
-  @ParameterizedTest
-  @EnumSource
+  @Test
   void inAnEpochOfManySlices() {
     RuleSet rules =
         Rules.compile(
@@ -96,8 +93,7 @@ class LateTriggersTest {
     assertThat(ofALateSale(formula)).containsExactly(wanted);
   }
 
-  @ParameterizedTest
-  @EnumSource
+  @Test
   void itsWindowsCountFromItsOwnEpochAcrossFailovers() {
     StoringCluster nodes = LateMatchesTest.cluster("eventually[0,4000] capture(id == x.id) at b");
     IntStream.rangeClosed(A, C).forEach(node -> nodes.cluster.journal(node).retain(100));
@@ -116,8 +112,7 @@ class LateTriggersTest {
     assertThat(nodes.verdicts).containsExactlyInAnyOrder(MET, MET, BROKEN, BROKEN);
   }
 
-  @ParameterizedTest
-  @EnumSource
+  @Test
   void journalsKeepItsOwnEpochForASuccessor() {
     StoringCluster nodes = LateMatchesTest.cluster("eventually[0,700] capture(id == x.id) at b");
     IntStream.rangeClosed(A, C).forEach(node -> nodes.cluster.journal(node).retain(100));
@@ -152,7 +147,7 @@ class LateTriggersTest {
     Batch saved = Batch.sealed(nodes.epoch, events(AUTH, 500, 501));
     nodes.end(A, LateMatchesTest.late(saved, 1, 200));
     nodes.idle(10);
-    assertThat(nodes.verdicts).containsExactlyInAnyOrder(Verdict.MET, Verdict.UNDECIDED);
+    assertThat(nodes.named).containsExactlyInAnyOrder("kept 0 MET", "r 0 MET");
   }
 
   @ParameterizedTest
@@ -179,7 +174,17 @@ class LateTriggersTest {
   }
 
   @Test
-  @KnownBug(value = "late-trigger-undecided", fails = "[BROKEN]")
+  @KnownBug(value = "late-trigger-undecided", fails = "[UNDECIDED]")
+  void aRuleThatWasRemovedMeanwhileStillReadsOtherEvents() {
+    var nodes = new StoringCluster("rule r on x: auth at a expect next capture(id == x.id) at b");
+    nodes.change("rule other on x: leg at a expect x.id <= 100");
+    nodes.idle(200);
+    nodes.end(A, LateMatchesTest.late(Batch.sealed(200, events(AUTH, 500, 501)), 1, 200));
+    nodes.idle(10);
+    assertThat(nodes.verdicts).containsExactly(BROKEN);
+  }
+
+  @Test
   void aRuleThatWasRemovedMeanwhileJudgesIt() {
     var nodes = new StoringCluster("rule r on x: auth at a expect x.id <= 100");
     nodes.change("rule other on x: leg at a expect x.id <= 100");

@@ -43,6 +43,9 @@ class StoringCluster implements Conditions {
 
   final List<Verdict> verdicts = new ArrayList<>();
 
+  /** The same, each after its rule's name and its index. */
+  final List<String> named = new ArrayList<>();
+
   /** Those of the verdicts that are not met. */
   final List<String> reasons = new ArrayList<>();
 
@@ -59,7 +62,8 @@ class StoringCluster implements Conditions {
                 Rules.compile(EVENTS + rules, NODES), layout, tuning(), 0, false),
             time,
             this,
-            (_, _, _, _, verdict, evidence) -> {
+            (rule, _, itsEpoch, index, verdict, evidence) -> {
+              named.add(nameOf(rule, itsEpoch) + " " + index + " " + verdict);
               verdicts.add(verdict);
               if (evidence != null) {
                 reasons.add(evidence.reason());
@@ -67,6 +71,10 @@ class StoringCluster implements Conditions {
             });
     cluster.start();
     cluster.runFor(1_000);
+  }
+
+  private String nameOf(int rule, long itsEpoch) {
+    return cluster.rulebook(0).inForceAt(itsEpoch).ruleName(rule);
   }
 
   Tuning tuning() {

@@ -135,6 +135,12 @@ public final class PendingInstances {
   /** The same with what {@link #selectionFor} gave. The changes must allow that, or be cut. */
   public @Nullable EpochInstances declare(
       long epoch, List<Event> events, int mostInstances, Selection selection) {
+    return declare(epoch, events, events.size(), mostInstances, selection);
+  }
+
+  /** The same, but the slice ends before the event {@code end} at the latest. */
+  public @Nullable EpochInstances declare(
+      long epoch, List<Event> events, int end, int mostInstances, Selection selection) {
     boolean isInOrder = restFrom > 0 ? epoch == next - 1 && changes.isEmpty() : epoch >= next;
     if (!isInOrder
         || (isHub() && !events.isEmpty())
@@ -146,9 +152,26 @@ public final class PendingInstances {
       postponed.add(firstIncomplete(), epoch + 1);
     }
     var floors = new IntArrayList();
-    restFrom = collect(epoch, events, restFrom, mostInstances, selection, floors);
+    boolean isCut = end < events.size();
+    List<Event> some = isCut ? events.subList(0, end) : events;
+    int rest = collect(epoch, some, restFrom, mostInstances, selection, floors);
+    restFrom = rest == 0 && isCut ? end : rest;
     next = epoch + 1;
     return announce(nextEpochInstances, epoch, floors, selection);
+  }
+
+  /**
+   * Takes those of these verdicts whose events the slice has that was just declared. They are in
+   * order, and begin no earlier than that slice. Long texts in their evidence are cut.
+   */
+  public void decideFormerRules(List<FormerRuleVerdict> verdicts) {
+    for (FormerRuleVerdict it : verdicts) {
+      if (it.isDeclaredBy(next, restFrom)) {
+        changes.add(
+            new FormerRuleVerdict(
+                it.epoch(), it.index(), it.rule(), it.verdict(), bounded.of(it.evidence())));
+      }
+    }
   }
 
   /** The rules to declare next. The later slices of an epoch have those of its first. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param selection the rules that its epochs are declared with
  * @param declared new pending epochs, by ascending key. The first may instead be a later slice
  * @param decided by ascending key, for old pending epochs and new ones
+ * @param ofFormerRules for events that it declares, in their order and then in that of the rules
  */
 public record Report(
     long next,
@@ -21,6 +22,7 @@ public record Report(
     Selection selection,
     List<Declaration> declared,
     List<Decisions> decided,
+    List<FormerRuleVerdict> ofFormerRules,
     byte @Nullable [] checkpoint) {
 
   /**

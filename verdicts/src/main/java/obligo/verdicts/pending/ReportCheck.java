@@ -46,6 +46,20 @@ final class ReportCheck {
       require(key > last && known && decisions.areSound(), "decides what is not open");
       last = key;
     }
+    checkFormerRules(report);
+  }
+
+  private void checkFormerRules(Report report) {
+    FormerRuleVerdict last = null;
+    for (FormerRuleVerdict each : report.ofFormerRules()) {
+      require(
+          !pending.isHub()
+              && !each.isDeclaredBy(next, restFrom)
+              && each.isDeclaredBy(report.next(), report.restFrom())
+              && (last == null || FormerRuleVerdict.ORDER.compare(last, each) < 0),
+          "decides a former rule for an event that it does not declare, or twice");
+      last = each;
+    }
   }
 
   private boolean mayHaveSelection(Report report) {

@@ -1,7 +1,9 @@
 package obligo.verdicts.pending;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,7 @@ public final class UnreportedChanges {
 
   private final List<Report.Declaration> declared = new ArrayList<>();
   private final List<Decisions> decided = new ArrayList<>();
+  private final Deque<FormerRuleVerdict> ofFormerRules = new ArrayDeque<>();
   private byte @Nullable [] checkpoint;
   private boolean advanced;
   private Selection selection = new Selection.All();
@@ -39,7 +42,11 @@ public final class UnreportedChanges {
   }
 
   public boolean hasDecisions() {
-    return !decided.isEmpty();
+    return !decided.isEmpty() || !ofFormerRules.isEmpty();
+  }
+
+  void add(FormerRuleVerdict verdict) {
+    ofFormerRules.add(verdict);
   }
 
   public void checkpoint(byte[] blob) {
@@ -56,21 +63,25 @@ public final class UnreportedChanges {
     return decisions;
   }
 
-  /** See {@link PendingInstances#cut}. */
+  /**
+   * See {@link PendingInstances#cut}. An epoch's decisions are in the report that declares it, since
+   * a successor would not make again those that were made as it was declared.
+   */
   List<Report> cut(long next, int restFrom, int started) {
     declared.sort(Comparator.comparingLong(declaration -> declaration.epochInstances().key()));
     decided.sort(Comparator.comparingLong(decisions -> decisions.epochInstances.key()));
-    var cutter = new Cutter(started, selection);
+    var cutter = new Cutter(started, selection, ofFormerRules);
     for (Report.Declaration declaration : declared) {
       cutter.makeRoom(
           declaration.epochInstances().size(), Math.max(0, declaration.epochInstances().key()), 0);
       cutter.declared.add(declaration);
+      cutter.addDecisionsOf(declaration.epochInstances());
     }
     for (Decisions decisions : decided) {
-      decisions.epochInstances.unreported = null;
-      decisions.failures.sort(Comparator.comparingInt(Decisions.Failure::instance));
-      cutter.makeRoom(decisions.touched.cardinality() + decisions.failures.size(), next, restFrom);
-      cutter.decided.add(decisions);
+      if (decisions.epochInstances.unreported != null) {
+        cutter.makeRoom(0, next, restFrom);
+        cutter.addDecisionsOf(decisions.epochInstances);
+      }
     }
     cutter.finish(next, restFrom, checkpoint);
     declared.clear();
@@ -84,12 +95,14 @@ public final class UnreportedChanges {
   private static final class Cutter {
     final List<Report> reports = new ArrayList<>();
     final List<Report.Declaration> declared = new ArrayList<>();
-    final List<Decisions> decided = new ArrayList<>();
+    private final List<Decisions> decided = new ArrayList<>();
+    private final Deque<FormerRuleVerdict> ofFormerRules;
     private final int started;
     private Selection selection;
     private int weight;
 
-    Cutter(int started, Selection selection) {
+    Cutter(int started, Selection selection, Deque<FormerRuleVerdict> ofFormerRules) {
+      this.ofFormerRules = ofFormerRules;
       this.selection = selection;
       this.started = started;
     }
@@ -101,7 +114,22 @@ public final class UnreportedChanges {
       weight += more;
     }
 
+    void addDecisionsOf(EpochInstances epochInstances) {
+      Decisions decisions = epochInstances.unreported;
+      if (decisions != null) {
+        epochInstances.unreported = null;
+        decisions.failures.sort(Comparator.comparingInt(Decisions.Failure::instance));
+        weight += decisions.touched.cardinality() + decisions.failures.size();
+        decided.add(decisions);
+      }
+    }
+
     void finish(long next, int restFrom, byte @Nullable [] checkpoint) {
+      decided.sort(Comparator.comparingLong(decisions -> decisions.epochInstances.key()));
+      List<FormerRuleVerdict> former = new ArrayList<>();
+      while (!ofFormerRules.isEmpty() && ofFormerRules.getFirst().isDeclaredBy(next, restFrom)) {
+        former.add(ofFormerRules.removeFirst());
+      }
       reports.add(
           new Report(
               next,
@@ -110,6 +138,7 @@ public final class UnreportedChanges {
               selection,
               List.copyOf(declared),
               List.copyOf(decided),
+              former,
               checkpoint));
       declared.clear();
       decided.clear();

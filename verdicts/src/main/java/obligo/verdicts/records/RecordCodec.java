@@ -11,11 +11,13 @@ import obligo.formats.ByteWriter;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
 import obligo.model.Epochs;
+import obligo.model.Verdict;
 import obligo.verdicts.coding.BitModel;
 import obligo.verdicts.coding.Coder;
 import obligo.verdicts.pending.Decisions;
 import obligo.verdicts.pending.Entries;
 import obligo.verdicts.pending.EpochInstances;
+import obligo.verdicts.pending.FormerRuleVerdict;
 import obligo.verdicts.pending.PendingInstances;
 import obligo.verdicts.pending.Report;
 import obligo.verdicts.pending.Selection;
@@ -28,11 +30,12 @@ import org.jspecify.annotations.Nullable;
  * order.
  *
  * <pre>
- * record   = epochs-declared version started rest-from selection count declared...
- *            count decided... checkpoint check
+ * record   = epochs-declared [0] version started rest-from selection count declared...
+ *            count decided... [former] checkpoint check         the 0 says that it has former
  * selection = 0 | 1 | 2 epoch epochs rest-from                 all, postponed or resumed
  * declared = epoch {@link EntryCodec entries}                  a hub's entry is implied
  * decided  = epoch {@link DecisionCodec decisions} {@link FailureCodec failures}
+ * former   = count (age index rule is-met [failure])...         see {@link FormerRuleVerdict}
  * </pre>
  *
  * The check is a hash of what the record means, not of its bytes: it shows if the two ends should
@@ -40,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecordCodec {
   private static final int CHECK_BITS = 16;
+  private static final int INT_BITS = Integer.SIZE - 1;
   private static final int MAX_CHECKPOINT_BYTES = 1 << 28;
   private static final int MAX_EPOCHS = 1 << 20;
 
@@ -84,6 +88,9 @@ public final class RecordCodec {
   /** The id of the newest version that the writer of the record in hand knew. */
   private long versionId;
 
+  /** Whether the record in hand has verdicts of former rules. */
+  private boolean hasFormer;
+
   public RecordCodec(PendingInstances pending) {
     this.pending = pending;
     next = pending.next();
@@ -97,6 +104,7 @@ public final class RecordCodec {
   public byte[] encode(Report report) {
     Coder coder = Coder.writer();
     long incomplete = firstIncomplete();
+    hasFormer = !report.ofFormerRules().isEmpty();
     head(coder, report.next(), report.restFrom(), report.started());
     long from = firstDeclarable(selection(coder, report.selection()), incomplete);
     count(coder, Count.DECLARED, MAX_EPOCHS, report.declared().size());
@@ -113,6 +121,7 @@ public final class RecordCodec {
       key = decidedKey(coder, key, decisions.epochInstances.key());
       code(coder, decisions);
     }
+    former(coder, report.ofFormerRules());
     checkpoint(coder, report.checkpoint());
     coder.raw(CHECK_BITS, check(report));
     return coder.finish();
@@ -148,8 +157,10 @@ public final class RecordCodec {
       decided.add(new Decisions(epochInstances));
       code(coder, decided.getLast());
     }
+    List<FormerRuleVerdict> former = former(coder, List.of());
     var report =
-        new Report(next, restFrom, started, selection, declared, decided, checkpoint(coder, null));
+        new Report(
+            next, restFrom, started, selection, declared, decided, former, checkpoint(coder, null));
     if (coder.raw(CHECK_BITS, 0) != check(report)) {
       throw new BadInput("it fails its check");
     }
@@ -198,7 +209,11 @@ public final class RecordCodec {
     decisionCodec.beginRecord();
     next += count(coder, Count.EPOCHS, Epochs.FOREVER - next, newNext - next);
     Rulebook book = pending.rulebook();
-    int known = (int) count(coder, Count.VERSION, Integer.MAX_VALUE, book.version());
+    int known = (int) count(coder, Count.VERSION, Integer.MAX_VALUE, hasFormer ? 0 : book.version());
+    hasFormer = known == 0;
+    if (hasFormer) {
+      known = (int) count(coder, Count.VERSION, Integer.MAX_VALUE, book.version());
+    }
     if (known < 1 || known > book.version()) {
       throw new BadInput("it was made with a version of the rules that the log does not have");
     } else if (known < book.version() && next > book.version(known + 1).notice()) {
@@ -281,6 +296,30 @@ public final class RecordCodec {
     failureCodec.code(coder, decisions, triggers.version().ruleSet());
   }
 
+  /** They are rare, so their numbers have no learnt probabilities. */
+  private List<FormerRuleVerdict> former(Coder coder, List<FormerRuleVerdict> given) {
+    List<FormerRuleVerdict> coded = new ArrayList<>();
+    long count = hasFormer ? coder.raw(INT_BITS, given.size()) : 0;
+    for (int i = 0; i < count; i++) {
+      var each =
+          coder.reading() ? new FormerRuleVerdict(0, 0, 0, Verdict.BROKEN, null) : given.get(i);
+      long epoch = next - 1 - count(coder, Count.OLDEST_DECIDED, next, next - 1 - each.epoch());
+      int index = (int) coder.raw(INT_BITS, each.index());
+      int rule = (int) coder.raw(INT_BITS, each.rule());
+      Rulebook.Version version = pending.rulebook().inForceAt(Math.max(0, epoch));
+      if (epoch < 0 || rule >= version.ruleSet().rules().size() + version.removed().get().size()) {
+        throw new BadInput("it has a verdict of a rule that there never was");
+      }
+      var failure = new Decisions.Failure(0, Verdict.MET, null);
+      if (coder.raw(1, each.verdict() == Verdict.MET ? 1 : 0) == 0) {
+        failure = new Decisions.Failure(0, each.verdict(), each.evidence());
+        failure = failureCodec.code(coder, failure, epoch, version.ruleSet());
+      }
+      coded.add(new FormerRuleVerdict(epoch, index, rule, failure.verdict(), failure.evidence()));
+    }
+    return coded;
+  }
+
   private byte @Nullable [] checkpoint(Coder coder, byte @Nullable [] given) {
     int wanted = given == null ? 0 : given.length + 1;
     long length = count(coder, Count.CHECKPOINT, MAX_CHECKPOINT_BYTES, wanted) - 1;
@@ -319,6 +358,9 @@ public final class RecordCodec {
       for (Decisions.Failure failure : decisions.failures) {
         hash = mix(hash, 4L * failure.instance() + failure.verdict().ordinal());
       }
+    }
+    for (FormerRuleVerdict each : report.ofFormerRules()) {
+      hash = mix(mix(mix(hash, each.epoch()), each.index()), 4L * each.rule() + each.verdict().ordinal());
     }
     return hash >>> (Long.SIZE - CHECK_BITS);
   }
