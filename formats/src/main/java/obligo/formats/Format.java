@@ -47,7 +47,8 @@ public enum Format {
    * to the coder's learnt probabilities and to compiled triggers, so those are part of this format.
    * Version 9 adds to a change of rules the epoch from which its states are followed. In version
    * 10, evidence may name a node that its version lacks, and a change may spare nodes from its
-   * abandonment. Version 11 adds the verdicts of late events under rules that are no longer in force.
+   * abandonment. Version 11 adds the verdicts of late events under rules that are no longer in
+   * force.
    */
   VERDICT_RECORDS(Scope.STORED, 'R', 7, 11),
 

@@ -33,7 +33,8 @@ public sealed interface VerdictFrame {
 
   /**
    * The names of the rules, by number, and the events, that are in force from an epoch on. The
-   * names of removed rules follow, since a late event can have their verdicts. It comes before any verdict of these epochs, and may come again, perhaps with more nodes.
+   * names of removed rules follow, since a late event can have their verdicts. It comes before any
+   * verdict of these epochs, and may come again, perhaps with more nodes.
    */
   record Version(int number, long start, List<String> rules, Schema schema, List<String> nodes)
       implements VerdictFrame {

@@ -20,7 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
 class LateAfterAChangeTest {
   private static final String EVENTS = "event sale(n: int) ";
   private static final String FIRST =
-      EVENTS + "rule gone on s: sale at a expect s.n < 10 rule limit on s: sale at a expect s.n < 20";
+      EVENTS
+          + "rule gone on s: sale at a expect s.n < 10 rule limit on s: sale at a expect s.n < 20";
   private static final String SECOND = EVENTS + "rule limit on s: sale at a expect s.n < 900";
   private static final String SOURCES =
       "{'sources': [{'from': 'http', 'at': 'a', 'time': '/ts', 'lateness': '100ms', 'retry': '500ms', 'writers': ['w']}]}";
@@ -35,7 +36,8 @@ class LateAfterAChangeTest {
         new LocalServers(folder, Settings.DEFAULT.withTimetable(timetable), FIRST).startAll()) {
       String change =
           "{'base':1,'topology':{'nodes':['a','b','c']},'files':[{'name':'r.obl','text':'%s'}]}";
-      long start = Json.parse(post(cluster, "/v1/rules", change.formatted(SECOND))).get("start").integer();
+      long start =
+          Json.parse(post(cluster, "/v1/rules", change.formatted(SECOND))).get("start").integer();
       Await.until(
           "the change has started",
           () -> {
@@ -44,7 +46,9 @@ class LateAfterAChangeTest {
             return judged != null && judged > start;
           });
 
-      String sale = "{'type': 'sale', 'n': 500, 'ts': '%s'}".formatted(Instant.ofEpochMilli(100 * (start - 1)));
+      String sale =
+          "{'type': 'sale', 'n': 500, 'ts': '%s'}"
+              .formatted(Instant.ofEpochMilli(100 * (start - 1)));
       assertThat(post(cluster, "/v1/nodes/a/events?writer=w", sale)).contains("\"late\":1");
       Await.until("it is judged", () -> tick(cluster) && verdicts(cluster, "").size() == 2);
 
@@ -52,7 +56,8 @@ class LateAfterAChangeTest {
           .map(it -> it.get("rule").text() + " " + it.get("verdict").text())
           .containsExactlyInAnyOrder("gone broken", "limit broken");
       assertThat(cluster.get("c", "/v1/counts").body()).contains("gone");
-      assertThat(cluster.get("c", "/v1/failures?by=log&rule=gone").body()).contains("as it was then");
+      assertThat(cluster.get("c", "/v1/failures?by=log&rule=gone").body())
+          .contains("as it was then");
       assertThat(cluster.get("c", "/v1/instances?key=500").body()).contains("gone", "limit");
       long epoch = verdicts(cluster, "?rule=gone").getFirst().get("epoch").integer();
       String explain = "/v1/explain?node=a&index=0&rule=%s&epoch=%d";
@@ -60,12 +65,14 @@ class LateAfterAChangeTest {
         assertThat(cluster.get("c", explain.formatted(rule, epoch)).body())
             .contains("\"outcome\":\"broken\"", "\"version\":1", "as it was then");
       }
-      assertThat(cluster.get("c", explain.formatted("gone", epoch - 1)).statusCode()).isEqualTo(404);
+      assertThat(cluster.get("c", explain.formatted("gone", epoch - 1)).statusCode())
+          .isEqualTo(404);
     }
   }
 
   private static boolean tick(LocalServers cluster) {
-    return post(cluster, "/v1/nodes/a/events?writer=w&until=" + Instant.now(), "").contains("saved");
+    return post(cluster, "/v1/nodes/a/events?writer=w&until=" + Instant.now(), "")
+        .contains("saved");
   }
 
   private static String post(LocalServers cluster, String path, String body) {

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
@@ -146,7 +145,8 @@ class FuzzTest {
     assertThatThrownBy(
             () ->
                 pending.check(
-                    new Report(1, 0, 0, new Selection.All(), List.of(), again.decided(), List.of(), null)))
+                    new Report(
+                        1, 0, 0, new Selection.All(), List.of(), again.decided(), List.of(), null)))
         .hasMessageContaining("decides what is not open");
   }
 
@@ -159,7 +159,9 @@ class FuzzTest {
     var fresh = new FormerRuleVerdict(1, 0, 0, Verdict.MET, null);
     var early = new FormerRuleVerdict(2, 0, 0, Verdict.MET, null);
     Consumer<List<FormerRuleVerdict>> check =
-        all -> pending.check(new Report(2, 0, 0, new Selection.All(), List.of(), List.of(), all, null));
+        all ->
+            pending.check(
+                new Report(2, 0, 0, new Selection.All(), List.of(), List.of(), all, null));
 
     check.accept(List.of(fresh));
     for (var wrong : List.of(List.of(old), List.of(early), List.of(fresh, fresh))) {
@@ -173,7 +175,8 @@ class FuzzTest {
     var owner = new PendingInstances(Samples.LAYOUT, 0, rules);
     var many = Collections.nCopies(70_000, Samples.hold(new Random(1)));
     for (int epoch = 0; epoch < 3; epoch++) {
-      owner.decide(Objects.requireNonNull(owner.declare(epoch, many)), 0, 0, Verdict.UNDECIDED, null);
+      owner.decide(
+          Objects.requireNonNull(owner.declare(epoch, many)), 0, 0, Verdict.UNDECIDED, null);
       owner.decideFormerRules(List.of(new FormerRuleVerdict(epoch, 0, 1, Verdict.MET, null)));
     }
 
@@ -183,7 +186,9 @@ class FuzzTest {
             report -> {
               EpochInstances declared = report.declared().getFirst().epochInstances();
               assertThat(report.decided()).map(it -> it.epochInstances).containsExactly(declared);
-              assertThat(report.ofFormerRules()).map(FormerRuleVerdict::epoch).containsExactly(declared.epoch());
+              assertThat(report.ofFormerRules())
+                  .map(FormerRuleVerdict::epoch)
+                  .containsExactly(declared.epoch());
             });
   }
 

@@ -24,7 +24,6 @@ import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.model.Event;
 import obligo.model.Evidence;
-import obligo.model.Evidence;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 import obligo.verdicts.pending.EpochInstances;

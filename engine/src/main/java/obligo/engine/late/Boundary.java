@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import obligo.language.Comparison;
 import obligo.language.Condition;
 import obligo.language.FieldTest;
 import obligo.language.Formula;
@@ -70,6 +71,15 @@ record Boundary(Formula.EventAtom atom, long first, long last, int sign, Set<Ver
     return formula.atoms().flatMap(Boundary::orderedAgainst).anyMatch(Variable::isTrigger);
   }
 
+  /** Whether one more match can only make a count's comparison truer (1), or only falser (-1). */
+  private static int signOf(Comparison comparison) {
+    return switch (comparison) {
+      case GREATER, AT_LEAST -> 1;
+      case LESS, AT_MOST -> -1;
+      case EQUAL, NOT_EQUAL -> 0;
+    };
+  }
+
   private static boolean isOne(Window epochs) {
     return epochs.from() == epochs.to();
   }
@@ -126,10 +136,11 @@ record Boundary(Formula.EventAtom atom, long first, long last, int sign, Set<Ver
         case Formula.Unless unless -> visitEach(unless, ahead(at, Window.UNBOUNDED));
         case Formula.Since since -> visitEach(since, back(at, new Window(0, since.window().to())));
         case Formula.Nodes nodes -> withSign(0, () -> visitEach(nodes, at));
-        case Formula.Count count -> visitTotal(count.atom(), at, count.window());
+        case Formula.Count count ->
+            visitTotal(count.atom(), at, count.window(), signOf(count.comparison()));
         case Formula.Holds holds -> {
           for (Value.Aggregate each : holds.aggregates().toList()) {
-            visitTotal(each.atom(), at, each.window());
+            visitTotal(each.atom(), at, each.window(), 0);
           }
         }
         case Formula.Some(var window, var variable, var atom, var body) -> {
@@ -172,8 +183,8 @@ record Boundary(Formula.EventAtom atom, long first, long last, int sign, Set<Ver
       operator.operands().forEach(it -> visit(it, epochs, Use.EACH));
     }
 
-    private void visitTotal(Formula.Atom atom, Window at, Window window) {
-      withSign(0, () -> visit(atom, ahead(at, window), isOne(at) ? Use.SOME : Use.EACH));
+    private void visitTotal(Formula.Atom atom, Window at, Window window, int ofAMatch) {
+      withSign(ofAMatch, () -> visit(atom, ahead(at, window), isOne(at) ? Use.SOME : Use.EACH));
     }
 
     private void add(Formula.EventAtom atom, Window epochs, Use use) {
@@ -182,7 +193,7 @@ record Boundary(Formula.EventAtom atom, long first, long last, int sign, Set<Ver
         found.add(new Boundary(atom, epochs.from(), latestEnd(epochs), 0, byAbsence));
       } else {
         found.add(new Boundary(atom, epochs.from(), plus(slack, epochs.from()), sign, Set.of()));
-        found.add(new Boundary(atom, plus(epochs.to(), 1), latestEnd(epochs), 0, byAbsence));
+        found.add(new Boundary(atom, plus(epochs.to(), 1), latestEnd(epochs), -sign, byAbsence));
       }
       for (Window other : orderedAgainst(atom).map(this::epochsOf).toList()) {
         found.add(new Boundary(atom, other.from(), plus(other.to(), 1), 0, byAbsence));

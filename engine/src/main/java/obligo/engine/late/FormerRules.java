@@ -24,7 +24,8 @@ import obligo.verdicts.triggers.Triggers;
  */
 public final class FormerRules {
   /** The reason of one that is broken. */
-  public static final String REASON = "the triggering event came late, and breaks the rule as it was then";
+  public static final String REASON =
+      "the triggering event came late, and breaks the rule as it was then";
 
   /**
    * The verdicts for the events up to {@code end} that have no instance in the pending set.
@@ -69,14 +70,15 @@ public final class FormerRules {
     truths.forEach(
         (rule, truth) -> {
           Evidence evidence = truth == Truth.TRUE ? null : evidenceOf(truth, index);
-          verdicts.add(new FormerRuleVerdict(epoch.epoch(), index, rule, verdictOf(truth), evidence));
+          verdicts.add(
+              new FormerRuleVerdict(epoch.epoch(), index, rule, verdictOf(truth), evidence));
         });
   }
 
   /**
    * What a late event's fields prove of each rule that it may have triggered when it happened, by
-   * the rule's number where it is saved. If its time is not known exactly, all that it may have been
-   * must agree.
+   * the rule's number where it is saved. If its time is not known exactly, all that it may have
+   * been must agree.
    */
   Map<Integer, Truth> truthsThen(int index) {
     long first = earliest(index);
@@ -116,7 +118,8 @@ public final class FormerRules {
   }
 
   Evidence evidenceOf(Truth truth, int index) {
-    return new Evidence(epoch.events().get(index), truth == Truth.FALSE ? REASON : LateTriggers.REASON);
+    return new Evidence(
+        epoch.events().get(index), truth == Truth.FALSE ? REASON : LateTriggers.REASON);
   }
 
   private long earliest(int index) {
@@ -127,13 +130,20 @@ public final class FormerRules {
   private int[] triggered(Rulebook.Version version, int index, long by) {
     Event event = epoch.events().get(index);
     Triggers triggers =
-        triggersByVersion.computeIfAbsent(version.number(), _ -> pending.triggersAt(version.start()));
-    return Arrays.stream(triggers.rulesOf(event)).filter(rule -> version.starts().of(rule) <= by).toArray();
+        triggersByVersion.computeIfAbsent(
+            version.number(), _ -> pending.triggersAt(version.start()));
+    return Arrays.stream(triggers.rulesOf(event))
+        .filter(rule -> version.starts().of(rule) <= by)
+        .toArray();
   }
 
   private int numberNow(String rule) {
     if (numbers.isEmpty()) {
-      pending.rulebook().inForceAt(epoch.epoch()).ruleNames().forEach(it -> numbers.put(it, numbers.size()));
+      pending
+          .rulebook()
+          .inForceAt(epoch.epoch())
+          .ruleNames()
+          .forEach(it -> numbers.put(it, numbers.size()));
     }
     return Objects.requireNonNull(numbers.get(rule));
   }

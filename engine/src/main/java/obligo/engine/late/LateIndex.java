@@ -14,7 +14,6 @@ import obligo.model.DelayedEvent;
 import obligo.model.Event;
 import obligo.model.Field;
 import obligo.verdicts.pending.Doubts;
-import org.jspecify.annotations.Nullable;
 
 /** One node's late events, by their types and keys. */
 final class LateIndex {
@@ -39,10 +38,10 @@ final class LateIndex {
   }
 
   /**
-   * Whether one has moved across the start of any of these epochs, and surely matches. With a
-   * basis, it is enough that it may be one of the matches of that.
+   * Whether one has moved across the start of any of these epochs, and either surely matches or may
+   * be one of the matches of the basis.
    */
-  boolean hasAnyAcross(long first, long last, Matcher matcher, Doubts.@Nullable Basis basis) {
+  boolean hasAnyAcross(long first, long last, Matcher matcher, Doubts.Basis basis) {
     catchUp();
     Run candidates = byType.get(matcher.type());
     Matcher.Equality equality = candidates == null ? null : matcher.key();
@@ -58,9 +57,9 @@ final class LateIndex {
             switch (matcher.matches(eventOf(late))) {
               case TRUE -> true;
               case FALSE -> false;
-              case UNKNOWN -> basis != null && basis.mayHaveMatchIn().test(late.saved());
+              case UNKNOWN -> basis.mayHaveMatchIn().test(late.saved());
             };
-    return (basis != null && ofAnyType.hasAnyAcross(first, last, _ -> true))
+    return ofAnyType.hasAnyAcross(first, last, _ -> true)
         || (candidates != null && candidates.hasAnyAcross(first, last, counts));
   }
 

@@ -119,8 +119,7 @@ public final class LateMatches implements Doubts {
     Rule rule = pending.rulebook().inForceAt(epoch).ruleSet().rules().get(number);
     for (Boundary each : boundaries.computeIfAbsent(rule, it -> Boundary.allOf(it.formula()))) {
       Basis ofMatches = each.byAbsence().contains(verdict) ? Basis.USUAL : basis;
-      if (isCrossed(
-          each, epoch - basis.delay(), trigger, each.mayProve(verdict) ? ofMatches : null)) {
+      if (each.mayProve(verdict) && isCrossed(each, epoch - basis.delay(), trigger, ofMatches)) {
         return trigger == null
             || LateTriggers.truthInAnyEpoch(rule.formula(), trigger) == Truth.UNKNOWN;
       }
@@ -128,9 +127,7 @@ public final class LateMatches implements Doubts {
     return false;
   }
 
-  /** {@code resting} is null if the verdict can rest on no match of this atom. */
-  private boolean isCrossed(
-      Boundary boundary, long epoch, @Nullable Event trigger, @Nullable Basis resting) {
+  private boolean isCrossed(Boundary boundary, long epoch, @Nullable Event trigger, Basis resting) {
     long first = Epochs.plus(epoch, boundary.first());
     long last = Epochs.plus(epoch, boundary.last());
     for (Map.Entry<Integer, DelayedEvents> sealed : gossip.known().entrySet()) {

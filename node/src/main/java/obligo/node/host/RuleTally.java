@@ -48,7 +48,8 @@ final class RuleTally {
       }
       tables.countsByRule[rule][verdict.ordinal()]++;
       int at = rule * KINDS + verdict.ordinal();
-      long after = at < tables.decidableAfter.length ? tables.decidableAfter[at] : Stopwatch.UNKNOWN;
+      long after =
+          at < tables.decidableAfter.length ? tables.decidableAfter[at] : Stopwatch.UNKNOWN;
       if (after != Stopwatch.UNKNOWN) {
         decidableAt.accept(epoch + after);
       }
@@ -57,8 +58,7 @@ final class RuleTally {
 
   private Tables tablesOf(Rulebook.Version version) {
     return tablesByVersion
-        .computeIfAbsent(
-            version.number(), _ -> new Reclaimable<>(() -> makeTables(version)))
+        .computeIfAbsent(version.number(), _ -> new Reclaimable<>(() -> makeTables(version)))
         .get();
   }
 

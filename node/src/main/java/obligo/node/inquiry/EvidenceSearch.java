@@ -103,8 +103,7 @@ public final class EvidenceSearch {
   private void keep(int rule, Place at, Verdict verdict, @Nullable Evidence evidence) {
     Event trigger = evidence == null ? null : evidence.trigger();
     if (evidence != null && trigger != null && search.matchesEvidence(trigger)) {
-      String name =
-          log.rulebook().inForceAt(offset.internal(at.epoch)).ruleName(rule);
+      String name = log.rulebook().inForceAt(offset.internal(at.epoch)).ruleName(rule);
       found
           .computeIfAbsent(
               at,

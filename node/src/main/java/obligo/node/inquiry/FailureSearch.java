@@ -173,7 +173,10 @@ public final class FailureSearch {
   /** The latest epoch that is known to have come before a verdict of this block was logged. */
   private long loggedFrom(int rule, long epoch, Verdict verdict) {
     long after =
-        ruleAt(epoch, rule).filter(_ -> verdict == Verdict.BROKEN).map(this::brokenAfter).orElse(0L);
+        ruleAt(epoch, rule)
+            .filter(_ -> verdict == Verdict.BROKEN)
+            .map(this::brokenAfter)
+            .orElse(0L);
     return Math.max(epoch + after, Math.max(newestInChunk, blockLoggedFrom));
   }
 

@@ -71,7 +71,8 @@ public final class Investigation {
     Version asked = rulebook.inForceAt(sources.offset().internal(wanted.epoch.orElse(Epochs.MAX)));
     Version holding =
         rulebook.versions().subList(0, asked.number()).reversed().stream()
-            .limit(wanted.node != NONE && asked.ruleNames().contains(wanted.rule) ? asked.number() : 1)
+            .limit(
+                wanted.node != NONE && asked.ruleNames().contains(wanted.rule) ? asked.number() : 1)
             .filter(each -> ruleIn(each).isPresent())
             .findFirst()
             .orElseThrow(() -> noSuchRuleIn(asked));

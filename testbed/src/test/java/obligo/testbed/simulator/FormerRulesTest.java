@@ -73,7 +73,8 @@ class FormerRulesTest {
       String verdict = id <= 100 ? " MET" : " BROKEN";
       wanted.addAll(List.of("r " + id + verdict, "s " + id + verdict));
     }
-    IntStream.range(15_000, hasOthers ? 21_000 : 0).forEach(id -> wanted.add("kept " + id + " MET"));
+    IntStream.range(15_000, hasOthers ? 21_000 : 0)
+        .forEach(id -> wanted.add("kept " + id + " MET"));
     assertThat(nodes.named.stream().sorted().toList()).isEqualTo(wanted.stream().sorted().toList());
   }
 }

@@ -157,6 +157,44 @@ class LateMatchesTest {
     assertThat(nodes.verdicts).containsOnly(UNDECIDED);
   }
 
+  /**
+   * The sale is in epoch 50, and has two captures on time in epoch 55. A third is saved late, and a
+   * leg in epoch 100 comes before any verdict.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "eventually[0,20] %s; 60; 80; MET",
+        "always[0,20] not %s; 60; 80; BROKEN",
+        "count[0,20](%s) >= 2; 60; 80; MET",
+        "count[0,20](%s) <= 1; 60; 80; BROKEN",
+        "count[0,20](%s) >= 3; 60; 80; UNDECIDED",
+        "count[0,20](%s) <= 2; 60; 80; UNDECIDED",
+        "count[0,20](%s) == 2; 60; 80; UNDECIDED",
+        "count[0,20](%s) <= 3; 40; 60; MET",
+        "count[0,20](%s) >= 4; 40; 60; BROKEN",
+        "count[0,20](%s) <= 2; 40; 60; UNDECIDED",
+        "count[0,20](%s) >= 3; 40; 60; UNDECIDED"
+      })
+  void aVerdictStandsIfTheLateEventsOwnEpochCouldOnlyConfirmIt(
+      String formula, int own, int saved, Verdict wanted) {
+    StoringCluster nodes =
+        cluster(
+            "((eventually[50,50] leg() at c) and (%s)) or always[50,50] not leg() at c"
+                .formatted(formula.formatted("capture(id == x.id) at b")));
+    nodes.idle(50);
+    nodes.seal(A, events(AUTH, 1, 2));
+    nodes.idle(4);
+    nodes.seal(B, List.of(events(CAPTURE, 1, 2).getFirst(), events(CAPTURE, 1, 2).getFirst()));
+    nodes.idle(saved - 56);
+    nodes.end(B, late(Batch.sealed(saved, events(CAPTURE, 1, 2)), 1, saved - own));
+    nodes.idle(99 - saved);
+    nodes.seal(StoringCluster.C, events(LEG, 1, 2));
+    nodes.idle(20);
+    assertThat(nodes.verdicts).containsExactly(wanted);
+  }
+
   @Test
   void aStoreKeepsTheLateEventsOfHundredsOfCommits() {
     StoringCluster nodes =
@@ -283,7 +321,13 @@ class LateMatchesTest {
             "count[5,20](P) <= 1",
             "(not Q) until[0,20] P",
             "eventually[0,15] (P and eventually[0,5] Q)",
-            "always[0,20] (not P or once[0,5] Q)");
+            "always[0,20] (not P or once[0,5] Q)",
+            "count[5,20](P) >= 2",
+            "not (count[5,20](P) < 1) and count[10,25](Q) > 0",
+            "(eventually[5,20] P) implies eventually[10,15] Q",
+            "eventually[0,10] count[0,5](P) >= 2",
+            "some[5,20] s: P then eventually[2,8] Q",
+            "not some[5,20] s: P then count[0,8](Q) <= 0");
     var text =
         new StringBuilder(
             "event x(id: int, r: int) event p(id: int, r: int) event q(id: int, r: int)\n");

@@ -64,8 +64,8 @@ public final class UnreportedChanges {
   }
 
   /**
-   * See {@link PendingInstances#cut}. An epoch's decisions are in the report that declares it, since
-   * a successor would not make again those that were made as it was declared.
+   * See {@link PendingInstances#cut}. An epoch's decisions are in the report that declares it,
+   * since a successor would not make again those that were made as it was declared.
    */
   List<Report> cut(long next, int restFrom, int started) {
     declared.sort(Comparator.comparingLong(declaration -> declaration.epochInstances().key()));

@@ -209,7 +209,8 @@ public final class RecordCodec {
     decisionCodec.beginRecord();
     next += count(coder, Count.EPOCHS, Epochs.FOREVER - next, newNext - next);
     Rulebook book = pending.rulebook();
-    int known = (int) count(coder, Count.VERSION, Integer.MAX_VALUE, hasFormer ? 0 : book.version());
+    int known =
+        (int) count(coder, Count.VERSION, Integer.MAX_VALUE, hasFormer ? 0 : book.version());
     hasFormer = known == 0;
     if (hasFormer) {
       known = (int) count(coder, Count.VERSION, Integer.MAX_VALUE, book.version());
@@ -360,7 +361,10 @@ public final class RecordCodec {
       }
     }
     for (FormerRuleVerdict each : report.ofFormerRules()) {
-      hash = mix(mix(mix(hash, each.epoch()), each.index()), 4L * each.rule() + each.verdict().ordinal());
+      hash =
+          mix(
+              mix(mix(hash, each.epoch()), each.index()),
+              4L * each.rule() + each.verdict().ordinal());
     }
     return hash >>> (Long.SIZE - CHECK_BITS);
   }
