@@ -375,7 +375,7 @@ public final class EventOwner {
     EpochInstances all = declaration.get();
     declared = all == null ? null : new Owed(all, epoch, firstEntry);
     if (all != null) {
-      LateTriggers.giveUp(pending, epoch, all, firstEntry);
+      LateTriggers.giveUp(pending, journal, epoch, all, firstEntry);
     }
   }
 

@@ -66,9 +66,16 @@ record Boundary(Formula.EventAtom atom, long first, long last, int sign, Set<Ver
     return finder.found.stream().distinct().toList();
   }
 
-  /** Whether it has a test of {@code before} or {@code after} the trigger. */
-  static boolean readsTheTriggersPlace(Formula formula) {
-    return formula.atoms().flatMap(Boundary::orderedAgainst).anyMatch(Variable::isTrigger);
+  /** Its atoms that have a test of {@code before} or {@code after} the trigger. */
+  static Stream<? extends Formula.Atom> orderedAgainstTheTrigger(Formula formula) {
+    return formula.atoms().filter(atom -> orderedAgainst(atom).anyMatch(Variable::isTrigger));
+  }
+
+  /** Whether the atom wants events before the trigger, which that is not, wherever it is saved. */
+  boolean excludesTheTrigger() {
+    return atom.tests().stream()
+        .anyMatch(
+            it -> it instanceof FieldTest.General(Condition.Before(var event)) && event.isTrigger());
   }
 
   /** Whether one more match can only make a count's comparison truer (1), or only falser (-1). */

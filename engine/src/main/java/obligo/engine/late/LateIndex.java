@@ -14,6 +14,7 @@ import obligo.model.DelayedEvent;
 import obligo.model.Event;
 import obligo.model.Field;
 import obligo.verdicts.pending.Doubts;
+import org.jspecify.annotations.Nullable;
 
 /** One node's late events, by their types and keys. */
 final class LateIndex {
@@ -40,8 +41,10 @@ final class LateIndex {
   /**
    * Whether one has moved across the start of any of these epochs, and either surely matches or may
    * be one of the matches of the basis.
+   *
+   * @param exempt one that is known not to match. Another that is equal to it still may
    */
-  boolean hasAnyAcross(long first, long last, Matcher matcher, Doubts.Basis basis) {
+  boolean hasAnyAcross(long first, long last, Matcher matcher, Doubts.Basis basis, @Nullable DelayedEvent exempt) {
     catchUp();
     Run candidates = byType.get(matcher.type());
     Matcher.Equality equality = candidates == null ? null : matcher.key();
@@ -60,7 +63,12 @@ final class LateIndex {
               case UNKNOWN -> basis.mayHaveMatchIn().test(late.saved());
             };
     return ofAnyType.hasAnyAcross(first, last, _ -> true)
-        || (candidates != null && candidates.hasAnyAcross(first, last, counts));
+        || (candidates != null && candidates.hasAnyAcross(first, last, allButOne(exempt).and(counts)));
+  }
+
+  private static Predicate<DelayedEvent> allButOne(@Nullable DelayedEvent exempt) {
+    int[] seen = {0};
+    return late -> !late.equals(exempt) || ++seen[0] > 1;
   }
 
   private void catchUp() {

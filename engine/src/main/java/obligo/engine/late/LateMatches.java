@@ -13,6 +13,7 @@ import obligo.formats.Format;
 import obligo.language.Place;
 import obligo.language.Rule;
 import obligo.language.Truth;
+import obligo.model.DelayedEvent;
 import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.SavedEpochs;
@@ -119,7 +120,7 @@ public final class LateMatches implements Doubts {
     Rule rule = pending.rulebook().inForceAt(epoch).ruleSet().rules().get(number);
     for (Boundary each : boundaries.computeIfAbsent(rule, it -> Boundary.allOf(it.formula()))) {
       Basis ofMatches = each.byAbsence().contains(verdict) ? Basis.USUAL : basis;
-      if (each.mayProve(verdict) && isCrossed(each, epoch - basis.delay(), trigger, ofMatches)) {
+      if (each.mayProve(verdict) && isCrossed(each, epoch - basis.delay(), epoch, trigger, ofMatches)) {
         return trigger == null
             || LateTriggers.truthInAnyEpoch(rule.formula(), trigger) == Truth.UNKNOWN;
       }
@@ -127,17 +128,21 @@ public final class LateMatches implements Doubts {
     return false;
   }
 
-  private boolean isCrossed(Boundary boundary, long epoch, @Nullable Event trigger, Basis resting) {
+  private boolean isCrossed(Boundary boundary, long epoch, long saved, @Nullable Event trigger, Basis resting) {
     long first = Epochs.plus(epoch, boundary.first());
     long last = Epochs.plus(epoch, boundary.last());
     for (Map.Entry<Integer, DelayedEvents> sealed : gossip.known().entrySet()) {
       int node = sealed.getKey();
+      DelayedEvent itself =
+          node == self && trigger != null && epoch < saved && boundary.excludesTheTrigger()
+              ? new DelayedEvent(epoch, saved, trigger)
+              : null;
       for (boolean isSealed : List.of(true, false)) {
         DelayedEvents events = isSealed ? sealed.getValue() : gossip.unsealedOf(node);
         if (events.lastSaved() >= first
             && mayInclude(boundary.atom().place(), node, trigger)
             && indexOf(new Listed(node, isSealed), events)
-                .hasAnyAcross(first, last, new Matcher(boundary.atom(), trigger), resting)) {
+                .hasAnyAcross(first, last, new Matcher(boundary.atom(), trigger), resting, itself)) {
           return true;
         }
       }

@@ -12,6 +12,7 @@ import obligo.model.Batch;
 import obligo.model.Deferred;
 import obligo.model.Event;
 import obligo.model.Evidence;
+import obligo.model.SavedEpochs;
 import obligo.model.Verdict;
 import obligo.verdicts.pending.EpochInstances;
 import obligo.verdicts.pending.PendingInstances;
@@ -47,7 +48,8 @@ public final class LateTriggers {
 
   /** For a slice that has just been declared. */
   public static void giveUp(
-      PendingInstances pending, Batch epoch, EpochInstances instances, int firstEntry) {
+      PendingInstances pending, SavedEpochs journal, Batch epoch, EpochInstances instances, int firstEntry) {
+    var ownEpochs = new OwnEpochs(pending.owner(), journal);
     var former = new FormerRules(pending, epoch);
     for (int entry = firstEntry;
         entry < instances.size() && instances.index(entry) < epoch.lateEvents();
@@ -73,10 +75,9 @@ public final class LateTriggers {
           case TRUE -> pending.decide(instances, entry, slot, Verdict.MET, late);
           case FALSE -> pending.decide(instances, entry, slot, Verdict.BROKEN, broken);
           case UNKNOWN -> {
-            // Nobody knows its place among the events of its own epoch.
             if (delayOf(epoch, index) == 0
                 || earliest < 0
-                || Boundary.readsTheTriggersPlace(rule.formula())) {
+                || ownEpochs.mayNeedItsPlace(rule, trigger, earliest)) {
               pending.decide(instances, entry, slot, Verdict.UNDECIDED, late);
             }
           }

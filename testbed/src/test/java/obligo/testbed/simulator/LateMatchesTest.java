@@ -356,25 +356,25 @@ class LateMatchesTest {
                         .filter(it -> it.earliest() == epoch)
                         .map(DelayedEvent::event)
                         .toList()));
-    var got =
-        verdictsOfKeys(
-            rules,
-            epoch -> {
-              var saved = all.stream().filter(it -> it.saved() == epoch).toList();
-              var delays =
-                  saved.stream()
-                      .map(it -> epoch - it.earliest())
-                      .filter(by -> by > 0)
-                      .map(by -> new Batch.Delay(by, by));
-              return with(
-                  Batch.sealed(epoch, List.of()),
-                  saved.stream().map(DelayedEvent::event).toList(),
-                  new Batch.Marks(delays.toList(), 0, false));
-            });
+    var got = verdictsOfKeys(rules, epoch -> savedIn(epoch, all));
     assertThat(got.keySet()).isEqualTo(truth.keySet());
     got.values().removeIf(UNDECIDED::equals);
     assertThat(got).hasSizeGreaterThan(truth.size() / 3);
     got.forEach((each, verdict) -> assertThat(verdict).as("%s", each).isEqualTo(truth.get(each)));
+  }
+
+  /** Of events that are in the order of their times. */
+  static Batch savedIn(long epoch, List<DelayedEvent> all) {
+    var saved = all.stream().filter(it -> it.saved() == epoch).toList();
+    var delays =
+        saved.stream()
+            .map(it -> epoch - it.earliest())
+            .filter(by -> by > 0)
+            .map(by -> new Batch.Delay(by, by));
+    return with(
+        Batch.sealed(epoch, List.of()),
+        saved.stream().map(DelayedEvent::event).toList(),
+        new Batch.Marks(delays.toList(), 0, false));
   }
 
   private static Map<Instance, Verdict> verdictsOfKeys(RuleSet rules, LongFunction<Batch> atB) {

@@ -489,6 +489,10 @@ public final class PendingInstances {
     }
   }
 
+  public int owner() {
+    return owner;
+  }
+
   public boolean isHub() {
     return layout.isHub(owner);
   }
