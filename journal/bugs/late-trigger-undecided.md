@@ -18,13 +18,45 @@ An owner cannot declare an instance in an epoch that it has reported. So any oth
 
 **Cost.** Version 12 of checkpoints and 4 of the state store. By arrival, other writers' events in a marked epoch count as late too.
 
+## A rule that was removed gave no verdict
+
+Nor did one whose trigger had changed. The log names an instance by its saved epoch, and by its rule's number in that epoch's version. These ways were weighed, and only the last was built.
+
+| way | trouble |
+| --- | --- |
+| Keep removed rules in each later version, with triggers that only late events pass | It would judge them in full. But an event can be any amount late, so removing a rule would never free its memory, its feeds or the journals |
+| Name the instance by its own epoch | Its index would be that of another event, and `find` and `explain` could not lead to it |
+| Put it into the pending set under a number beyond its version's rules | The codecs, the priors and every path of the owner index their tables by that number |
+| Log it beside the pending set, in the record that declares its event | kept |
+
+A version's `ruleNames` are its own rules, and then the removed ones. Subscribers get that list as before, so released clients can name such a verdict. `FormerRules` finds the rules that the event triggered when it happened, and decides each by the trigger's fields or gives `undecided`. A changed rule is decided by its old form in the same way.
+A slice ends after 16,384 such verdicts. The log takes one only with its event's declaration, so there is exactly one. This is version 11 of the verdict records, in which a record without them has the same bytes as before.
+
+Reading this code showed another fault. Changes with over 65,536 entries were cut into several records, and an epoch's first verdicts could follow its declaration in a later one. A successor that found only the first would have judged a late trigger by a rule that was not its own. They now stay together.
+
+**Tests.** `FormerRulesTest` in the simulator, with failovers. `LateAfterAChangeTest` on a real cluster, through `verdicts`, `failures`, `find` and `explain`. `FuzzTest` and `GoldenRecordsTest` for the records.
+
+## Two kinds of `undecided` that were needless
+
+- **A match that could only confirm the verdict.** A late event that crosses the start of a plain window can only have added a match, and one that crosses its end can only have taken one away. If the formula is monotone in that atom and this spoke against the verdict, the sorted events give the same one. That now holds for counts with `<`, `<=`, `>` or `>=` too, so a limit that is exceeded anyway is `broken`. `LateMatchesTest.aVerdictStandsIfTheLateEventsOwnEpochCouldOnlyConfirmIt`.
+- **`before` and `after` the trigger.** Only the events of its own epoch and node have an unknown order, so `OwnEpochs` looks whether any of them may match. A trigger is also never `before` itself, which decides the usual rule against duplicates. `LateOrderTest`.
+
+No verdict differed from that of the sorted events in 600 seeds of the random cases, for 3,750 keys under 12 formulas, or for 3,000 keys under 7 about order. With 20,000 late events, which overfill a monitor's list, 84% of the instances of six formulas were `undecided`.
+
+## What the saved events do not decide
+
+Each case has two runs that save the same batches, and whose sorted records give opposite verdicts. So only `undecided` is right in both.
+
+- **Order within its own epoch.** A batch has its events in order, and says of a late one only in which epoch it happened. Take a capture at 50 ms into an epoch, and a late refund at 40 ms or at 60. `capture(before r)` is false in one run and true in the other. A batch that kept every event's time would decide it, at a cost in bytes for all events.
+- **A range of times.** By arrival a batch says only between which epochs a late event happened. If the verdict differs between two of them, put the event in one for the first run and in the other for the second. That includes a rule that began or ended in the range.
+- **Deleted epochs.** Let the two runs differ only in an event that has been trimmed.
+
 ## What is open
 
-These are still `undecided`, though a run over the sorted records would decide them:
+These are still `undecided`, though the saved events decide them. No proof is claimed, and no fix was built.
 
-- **Its own rule has changed since the trigger happened.** If the rule was removed, there is no instance at all. The log names an instance by its saved epoch, and by its rule's number in that epoch's version, so it cannot name a rule that this version lacks. A fix needs a new form of records and verdicts. None was built.
-- **The rule tests `before` or `after` the trigger.** Against an event of the trigger's own epoch and node no fix is possible, since a sealed batch keeps no times. Other cases could be decided. No fix was built.
-- **The epochs that it reads are trimmed.** What is deleted decides nothing. But for states, and on the default core, any epoch before the last checkpoint counts as trimmed while the journal still has it. Monitors could release epochs `max_lateness` later, at the cost of keeping that much more of their states' past. That was not built.
-- **A [late event](late-event.md) has crossed an end of its windows.** That includes the trigger, if the rule counts it. That entry lists the ways that were tried or ruled out.
-
-In `LateTriggersTest`, `itCountsItselfInItsOwnEpoch` and `aRuleThatWasRemovedMeanwhileJudgesIt` are expected to fail.
+- **Its rule has been changed or removed**, and the trigger's fields alone do not decide the old form. `LateTriggersTest.aRuleThatWasRemovedMeanwhileStillReadsOtherEvents` is expected to fail. An added rule likewise gives `undecided` for an event from before it, where there should be no instance.
+- **A [late event](late-event.md) has crossed an end of a window, and may have changed the verdict.** That includes the trigger, if the rule counts it: `LateTriggersTest.itCountsItselfInItsOwnEpoch` is expected to fail. The owner knows both epochs of the event, so it could move the match in its readings. Each of its three paths keeps those in another form, and some keep only a first match or a total.
+- **The rule has a match in its own epoch and node**, but either order would give the same verdict.
+- **By arrival**, though every time in the range would give the same verdict.
+- **Its states' past is released**, though the journal still has those epochs. Monitors could release them `max_lateness` later, at the cost of keeping that much more.

@@ -35,9 +35,9 @@ class LateAfterAChangeTest {
     try (var cluster =
         new LocalServers(folder, Settings.DEFAULT.withTimetable(timetable), FIRST).startAll()) {
       String change =
-          "{'base':1,'topology':{'nodes':['a','b','c']},'files':[{'name':'r.obl','text':'%s'}]}";
-      long start =
-          Json.parse(post(cluster, "/v1/rules", change.formatted(SECOND))).get("start").integer();
+          "{'base':1,'topology':{'nodes':['a','b','c']},'files':[{'name':'r.obl','text':'%s'}]}"
+              .formatted(SECOND);
+      long start = Json.parse(post(cluster, "/v1/rules", change)).get("start").integer();
       Await.until(
           "the change has started",
           () -> {

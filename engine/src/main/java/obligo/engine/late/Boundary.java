@@ -75,7 +75,8 @@ record Boundary(Formula.EventAtom atom, long first, long last, int sign, Set<Ver
   boolean excludesTheTrigger() {
     return atom.tests().stream()
         .anyMatch(
-            it -> it instanceof FieldTest.General(Condition.Before(var event)) && event.isTrigger());
+            it ->
+                it instanceof FieldTest.General(Condition.Before(var event)) && event.isTrigger());
   }
 
   /** Whether one more match can only make a count's comparison truer (1), or only falser (-1). */

@@ -44,7 +44,8 @@ final class LateIndex {
    *
    * @param exempt one that is known not to match. Another that is equal to it still may
    */
-  boolean hasAnyAcross(long first, long last, Matcher matcher, Doubts.Basis basis, @Nullable DelayedEvent exempt) {
+  boolean hasAnyAcross(
+      long first, long last, Matcher matcher, Doubts.Basis basis, @Nullable DelayedEvent exempt) {
     catchUp();
     Run candidates = byType.get(matcher.type());
     Matcher.Equality equality = candidates == null ? null : matcher.key();
@@ -63,7 +64,8 @@ final class LateIndex {
               case UNKNOWN -> basis.mayHaveMatchIn().test(late.saved());
             };
     return ofAnyType.hasAnyAcross(first, last, _ -> true)
-        || (candidates != null && candidates.hasAnyAcross(first, last, allButOne(exempt).and(counts)));
+        || (candidates != null
+            && candidates.hasAnyAcross(first, last, allButOne(exempt).and(counts)));
   }
 
   private static Predicate<DelayedEvent> allButOne(@Nullable DelayedEvent exempt) {

@@ -120,7 +120,8 @@ public final class LateMatches implements Doubts {
     Rule rule = pending.rulebook().inForceAt(epoch).ruleSet().rules().get(number);
     for (Boundary each : boundaries.computeIfAbsent(rule, it -> Boundary.allOf(it.formula()))) {
       Basis ofMatches = each.byAbsence().contains(verdict) ? Basis.USUAL : basis;
-      if (each.mayProve(verdict) && isCrossed(each, epoch - basis.delay(), epoch, trigger, ofMatches)) {
+      if (each.mayProve(verdict)
+          && isCrossed(each, epoch - basis.delay(), epoch, trigger, ofMatches)) {
         return trigger == null
             || LateTriggers.truthInAnyEpoch(rule.formula(), trigger) == Truth.UNKNOWN;
       }
@@ -128,7 +129,8 @@ public final class LateMatches implements Doubts {
     return false;
   }
 
-  private boolean isCrossed(Boundary boundary, long epoch, long saved, @Nullable Event trigger, Basis resting) {
+  private boolean isCrossed(
+      Boundary boundary, long epoch, long saved, @Nullable Event trigger, Basis resting) {
     long first = Epochs.plus(epoch, boundary.first());
     long last = Epochs.plus(epoch, boundary.last());
     for (Map.Entry<Integer, DelayedEvents> sealed : gossip.known().entrySet()) {
@@ -142,7 +144,8 @@ public final class LateMatches implements Doubts {
         if (events.lastSaved() >= first
             && mayInclude(boundary.atom().place(), node, trigger)
             && indexOf(new Listed(node, isSealed), events)
-                .hasAnyAcross(first, last, new Matcher(boundary.atom(), trigger), resting, itself)) {
+                .hasAnyAcross(
+                    first, last, new Matcher(boundary.atom(), trigger), resting, itself)) {
           return true;
         }
       }

@@ -48,7 +48,11 @@ public final class LateTriggers {
 
   /** For a slice that has just been declared. */
   public static void giveUp(
-      PendingInstances pending, SavedEpochs journal, Batch epoch, EpochInstances instances, int firstEntry) {
+      PendingInstances pending,
+      SavedEpochs journal,
+      Batch epoch,
+      EpochInstances instances,
+      int firstEntry) {
     var ownEpochs = new OwnEpochs(pending.owner(), journal);
     var former = new FormerRules(pending, epoch);
     for (int entry = firstEntry;
