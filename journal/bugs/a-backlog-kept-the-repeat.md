@@ -14,6 +14,16 @@ A strict merge by time was weighed and not built. It takes an entry of the journ
 
 So that this does not crawl, the reader shares each post among all partitions, and gives a partition twice what the node last took of it. If large messages fill its room, it drops those of the partitions that are furthest ahead, and fetches for the slowest. To have the node remember the ids of parts that it has not taken was weighed too, but takes heap for every partition.
 
+A real broker had 200 partitions, one with 30% of the messages. The connector was paused while 96,000 sales were paid, and a tenth of the payments were sent again 7 s later to a random partition. Each row is one run, on four cores that another such run shared.
+
+| build | seconds to save the backlog | false `broken` |
+| --- | --- | --- |
+| 2ac8620d | 45.9 | 623 |
+| each partition gets at least 1/8 of an equal share | 18.6 | 0 |
+| **at least 1/2** | 7.8 | 0 |
+
+A smaller least share seemed to waste less. But a post is taken only as far as its shortest part reaches, and among 200 parts of ten messages one is always short, so the shares never grew. The first version also forgot a partition's pace after one post that took nothing of it, and dropped its fetches by seeking back. It saved about 8,000 events a second.
+
 **Tests.** The first five of `TopicBacklogTest`, and in `TopicReadingTest`, `aPostHasRoomForEachOfManyPartitionsWithABacklog` and `theSlowestPartitionGetsRoomThoughTheOthersHaveFilledIt`. No test covers the second question about the ends.
 
 **Cost.** A map of each post's ids, which was not measured. While a transaction is open in one partition, newer records with ids in the others are posted again and again. No seal could have passed them.

@@ -20,7 +20,10 @@ final class PartitionBuffer {
   private long next;
   private int leaderEpoch;
   private long bytes;
-  private long lastTakenBytes;
+
+  /** The most that the node has lately taken of one post. */
+  private long paceBytes;
+
   private boolean hasLossAhead;
 
   PartitionBuffer(int partition, long offset, int leaderEpoch) {
@@ -36,7 +39,7 @@ final class PartitionBuffer {
 
   /** So a busy partition soon gets more room than the others, whose pace it sets. */
   long shareOfAtLeast(long leastBytes) {
-    return Math.max(leastBytes, 2 * lastTakenBytes);
+    return Math.max(leastBytes, 2 * paceBytes);
   }
 
   /** To fetch at a loss only fails, and is of no use until all before it is saved. */
@@ -74,7 +77,7 @@ final class PartitionBuffer {
     while (!messages.isEmpty() && messages.getFirst().offset() < saved) {
       bytes -= bytesOf(messages.removeFirst());
     }
-    lastTakenBytes = before - bytes;
+    paceBytes = Math.max(before - bytes, paceBytes - paceBytes / 8);
     from = saved;
     return true;
   }

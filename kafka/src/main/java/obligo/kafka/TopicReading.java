@@ -371,7 +371,7 @@ final class TopicReading implements AutoCloseable {
       long share) {
     PartitionBuffer buffer = buffer(partition.partition());
     for (ConsumerRecord<byte[], byte[]> it : messages) {
-      if (buffer.bytes() > Math.max(MOST_SHARES_IN_A_BUFFER * share, buffer.shareOfAtLeast(0))) {
+      if (buffer.bytes() > buffer.shareOfAtLeast(share) + (MOST_SHARES_IN_A_BUFFER - 1) * share) {
         consumer.seek(partition, buffer.position());
         return;
       }
