@@ -175,7 +175,7 @@ final class ArrivalWriters extends WriterPolicy {
   @Override
   void refused(String writer, RefusedPost post, long nowMs) {
     if (writer.equals(LiveSource.NO_WRITER)) {
-      outages.refused(nowMs + retryMs);
+      outages.refusedAll(nowMs);
     } else {
       state.lostUntilMs = Math.max(state.lostUntilMs, nowMs + retryMs);
       outages.refused(writer, nowMs + retryMs, nowMs);
@@ -184,7 +184,7 @@ final class ArrivalWriters extends WriterPolicy {
 
   @Override
   void refusedUntilASeal(String writer, List<SourceRecord> records, long nowMs) {
-    outages.refused(nowMs + retryMs);
+    outages.refusedAll(nowMs);
   }
 
   @Override

@@ -29,7 +29,7 @@ final class Doubts {
    * The time from one millisecond through another.
    *
    * @param writer whose hole it is
-   * @param marginMs what is missing may be so much older than {@code fromMs}
+   * @param marginMs what is missing may be so much older than {@code fromMs}, or newer than {@code untilMs}
    * @param slackMs what is left of a hole is forgiven if it is no longer than this. 0 if it is none
    * @param isGap false for a hole that may well be a pause, unless an old post falls into it
    * @param marks of a refused post: see {@link RefusedPost#marks}
@@ -48,6 +48,10 @@ final class Doubts {
 
     long earliestMs() {
       return fromMs - marginMs;
+    }
+
+    long latestMs() {
+      return untilMs + marginMs;
     }
 
     private Doubt part(long from, long until, boolean endsAsGap) {
@@ -114,7 +118,7 @@ final class Doubts {
       open.removeIf(Set.copyOf(earliest)::contains);
       addGap(
           earliest.getFirst().earliestMs(),
-          earliest.stream().mapToLong(Doubt::untilMs).max().orElseThrow());
+          earliest.stream().mapToLong(Doubt::latestMs).max().orElseThrow());
     }
   }
 
@@ -168,13 +172,13 @@ final class Doubts {
         .filter(Doubt::isGap)
         .map(
             it ->
-                new Coverage.Epochs(times.epochAt(it.earliestMs()), times.epochAt(it.untilMs) + 1))
+                new Coverage.Epochs(times.epochAt(it.earliestMs()), times.epochAt(it.latestMs()) + 1))
         .filter(it -> it.from() < epoch)
         .toList();
   }
 
   void dropBefore(long sealedUntilMs) {
-    open.removeIf(doubt -> doubt.untilMs < sealedUntilMs);
+    open.removeIf(doubt -> doubt.latestMs() < sealedUntilMs);
   }
 
   private Stream<Doubt> all() {

@@ -17,6 +17,9 @@ final class Holes {
     Rhythm rhythm = Rhythm.NONE;
     long posts;
 
+    /** When its last post was saved, by the writers' clock. */
+    long heardMs;
+
     /** Until then its backlog may come in any order, and each further leap is a hole too. */
     long doubtedUntilMs;
   }
@@ -34,6 +37,7 @@ final class Holes {
       var known = new Writer();
       known.rhythm = Rhythm.NONE.afterAStepTo(reachedMs, false);
       known.posts = POSTS_TO_KNOW_A_WRITER;
+      known.heardMs = reachedMs;
       writers.put(writer, known);
     }
   }
@@ -82,6 +86,7 @@ final class Holes {
         doubt(known, nowMs);
       }
       if (untilMs == 0 && reachedMs > 0) {
+        awaitAnyBacklog(known, newestMs, clockMs, nowMs);
         pauseMs = Math.max(pauseMs, leap(writer, known, reachedMs, oldestMs, nowMs));
         if (hasAStray) {
           var _ = leap(writer, known, lastMs, newestMs, nowMs);
@@ -89,11 +94,23 @@ final class Holes {
       }
       known.rhythm = known.rhythm.afterAPauseOf(pauseMs);
     }
+    known.heardMs = clockMs;
     long statedMs = Math.max(newestMs, untilMs);
     if (statedMs > reachedMs) {
       known.rhythm =
           known.rhythm.afterAStepTo(statedMs, Rhythm.isLive(statedMs, clockMs, latenessMs));
       known.posts++;
+    }
+  }
+
+  /**
+   * A writer that ends an unusual silence with an old post was held up. Its other posts may come in
+   * any order, and leave holes that are too short to see.
+   */
+  private void awaitAnyBacklog(Writer known, long newestMs, long clockMs, long nowMs) {
+    long usualMs = clockMs - known.rhythm.slackMs() - state.lateness.ms();
+    if (known.posts >= POSTS_TO_KNOW_A_WRITER && Math.max(known.heardMs, newestMs) < usualMs) {
+      state.doubts.awaited.add(known.rhythm.reachedMs() - state.lateness.ms(), nowMs);
     }
   }
 
@@ -120,7 +137,8 @@ final class Holes {
     if (isGap) {
       doubt(known, nowMs);
     }
-    return isGap ? 0 : lengthMs;
+    // A leap just after an outage of the source says nothing of the writer's habits.
+    return isGap || state.hold.reason().isPresent() ? 0 : lengthMs;
   }
 
   private void doubt(Writer known, long nowMs) {

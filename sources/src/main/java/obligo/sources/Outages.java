@@ -18,6 +18,8 @@ final class Outages {
   private final Map<String, Long> retriesUntilMs = new HashMap<>();
   private long servedMs;
   private long untilMs;
+  private long refusingFromMs;
+  private long lastRefusalMs;
 
   /** When a leader last heard all its replicas, or 0. */
   private long allHeardMs;
@@ -84,6 +86,13 @@ final class Outages {
   /** A post was refused, and its writer may take until then to send it again. */
   void refused(long retriedMs) {
     untilMs = Math.max(untilMs, retriedMs);
+  }
+
+  /** Any writer's post was refused. A run of refusals is an outage, with the backlog of one. */
+  void refusedAll(long nowMs) {
+    refusingFromMs = nowMs - lastRefusalMs > hold.backoffMs(0) ? nowMs : refusingFromMs;
+    lastRefusalMs = nowMs;
+    refused(nowMs + hold.backoffMs(nowMs - refusingFromMs));
   }
 
   /** Only this writer's post was refused. With too many such, it counts as everybody's. */

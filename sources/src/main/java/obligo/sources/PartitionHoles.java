@@ -50,7 +50,8 @@ final class PartitionHoles {
     long holeMs = timeMs - rhythm.reachedMs();
     boolean isLoss = rhythm.suggestsALoss(holeMs, safeMs) && !isTakenOver();
     if (isLoss) {
-      found.add(new LostTimes.Span(rhythm.reachedMs() - latenessMs, timeMs));
+      // Records are out of order by up to the lateness, on either side.
+      found.add(new LostTimes.Span(rhythm.reachedMs() - latenessMs, timeMs + latenessMs));
     }
     if (isLoss || holeMs > Math.min(rhythm.slackMs(), Rhythm.STEADY_AFTER_MS)) {
       rhythm = rhythm.withoutItsRun();

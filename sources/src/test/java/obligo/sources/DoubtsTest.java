@@ -87,6 +87,42 @@ class DoubtsTest {
     assertThat(node.gaps()).hasSize(26).startsWith(28_000L);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {NAMED, ANY})
+  void aBacklogWhoseHolesAreAllShortIsWaitedFor(String members) {
+    TestNode node = steady(members);
+    node.runUntil(45_000);
+    for (int second = 33; second <= 45; second += 3) {
+      node.post("a", record("tick", 0, second * 1_000L));
+    }
+    node.runUntil(46_000);
+    assertThat(node.post("a", sale(1, 31_000)).late()).isZero();
+    tickUntil(node, 60_000);
+    assertThat(node.sealedEvents()).containsExactly("1@31000");
+    assertThat(node.gaps()).isEmpty();
+  }
+
+  @Test
+  void theLeapAfterAnOutageOfTheSourceHidesNoLaterHole() {
+    TestNode node = steady(NAMED);
+    node.failOverFor(20_000);
+    tickUntil(node, 65_000);
+    node.runUntil(72_000);
+    tickUntil(node, 76_000);
+    assertThat(node.post("a", sale(1, 66_000)).late()).isZero();
+  }
+
+  @Test
+  void byArrivalALongRunOfRefusalsLeavesTimeForItsBacklog() {
+    var node = new TestNode("'time': 'arrival', 'retry': '2s'");
+    for (int second = 10; second <= 30; second++) {
+      node.runUntil(second * 1_000L);
+      node.refuse();
+    }
+    node.runUntil(60_000);
+    assertThat(node.gaps()).startsWith(10_000L).endsWith(49_900L);
+  }
+
   @Test
   void aRefusedPostWithoutEventsIsNoGap() {
     TestNode node = steady(NAMED);
@@ -144,7 +180,7 @@ class DoubtsTest {
     assertThat(node.status().waiting()).contains("a hole");
     node.failOverFor(0);
     tickUntil(node, 100_000);
-    assertThat(node.gaps()).hasSize(421).startsWith(28_000L).endsWith(70_000L);
+    assertThat(node.gaps()).hasSize(441).startsWith(28_000L).endsWith(72_000L);
   }
 
   @ParameterizedTest
