@@ -21,6 +21,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [The HTTP port: Netty, and what a client may hold](http-on-netty.md)
 - [Plain events over HTTP](events-over-http.md)
 - [Exact writers in Python](python-exact-writers.md)
+- [Simulating sources](simulating-sources.md)
 - [The identity of a record](record-identity.md)
 - [Kafka, in and out](kafka.md)
 - [Seals that were guesses](seals-that-were-guesses.md)

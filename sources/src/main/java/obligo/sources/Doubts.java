@@ -29,7 +29,8 @@ final class Doubts {
    * The time from one millisecond through another.
    *
    * @param writer whose hole it is
-   * @param marginMs what is missing may be so much older than {@code fromMs}, or newer than {@code untilMs}
+   * @param marginMs what is missing may be so much older than {@code fromMs}, or newer than {@code
+   *     untilMs}
    * @param slackMs what is left of a hole is forgiven if it is no longer than this. 0 if it is none
    * @param isGap false for a hole that may well be a pause, unless an old post falls into it
    * @param marks of a refused post: see {@link RefusedPost#marks}
@@ -172,7 +173,8 @@ final class Doubts {
         .filter(Doubt::isGap)
         .map(
             it ->
-                new Coverage.Epochs(times.epochAt(it.earliestMs()), times.epochAt(it.latestMs()) + 1))
+                new Coverage.Epochs(
+                    times.epochAt(it.earliestMs()), times.epochAt(it.latestMs()) + 1))
         .filter(it -> it.from() < epoch)
         .toList();
   }

@@ -112,6 +112,16 @@ class DroppedRecordsTest {
   }
 
   @Test
+  void itsGapCoversDroppedRecordsThatWereNewerThanTheFirstAfterIt() {
+    begin(TOPIC);
+    readUntil(100_000, 1000);
+    node.restartAll(3_000_000, 0);
+    writeTicks(250_000, node.nowMs);
+    readUntil(node.nowMs + 100_000, 1000);
+    assertThat(node.gaps()).contains(251_500L);
+  }
+
+  @Test
   void aBacklogWithNoHoleHasNoGapThoughItsReaderWasKeptFromTheBrokersForAWhile() {
     begin(TOPIC);
     readUntil(100_000, 1000);

@@ -1,0 +1,484 @@
+package obligo.node.host;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static obligo.node.host.VirtualTime.START_MS;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import obligo.formats.ByteReader;
+import obligo.formats.Vocabulary;
+import obligo.language.RuleSet;
+import obligo.language.Rules;
+import obligo.model.BadInput;
+import obligo.model.Batch;
+import obligo.model.Topology;
+import obligo.sources.EpochLimits;
+import obligo.sources.LiveSource;
+import obligo.sources.RecordJson;
+import obligo.sources.RecordMaker;
+import obligo.sources.RefusedPost;
+import obligo.sources.SavedPosts;
+import obligo.sources.Source;
+import obligo.sources.SourceContext;
+import obligo.sources.SourceRecord;
+import obligo.sources.Sources;
+import obligo.sources.TopicPosition;
+import obligo.sources.TopicPost;
+import obligo.sources.TopicRecords;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The processes that take one node's posts, in virtual time. The parser, {@link SourceTerm}, the
+ * watches of processes and all below them are the real ones. This stands in for HTTP, threads and
+ * elections.
+ */
+final class SimulatedCluster {
+  /** The first three have the replicas, and the last only passes posts on. */
+  static final int PROCESSES = 4;
+
+  static final int REPLICAS = 3;
+  static final long ELECTION_MS = 500;
+
+  private static final long TICK_MS = 100;
+
+  /** A second, and the time between two calls. */
+  private static final long NOTICED_AFTER_MS = 1400;
+
+  private static final long SECRET = 7;
+  private static final List<String> RING =
+      IntStream.range(0, PROCESSES).mapToObj(Integer::toString).toList();
+  private static final RuleSet RULES =
+      Rules.compile("event sale(n: int)", new Topology(List.of("till"), Map.of()));
+
+  /**
+   * A post.
+   *
+   * @param seq 0 unless its writer is exact
+   * @param untilMs 0 if it has none
+   * @param key empty if it has none
+   */
+  record Request(String writer, String body, long seq, long untilMs, boolean isGap, String key) {}
+
+  /**
+   * What a writer learns of a post.
+   *
+   * @param next with status 409, the number that the node expects
+   */
+  record Reply(int status, long next) {
+    static final Reply SAVED = new Reply(200, 0);
+    static final Reply BAD = new Reply(400, 0);
+    static final Reply TRY_AGAIN = new Reply(503, 0);
+  }
+
+  final Source source;
+  final SimulatedJournal journal;
+
+  private final IOException noAnswer = new IOException("no answer");
+  private final VirtualTime time;
+  private final RecordJson json;
+  private final List<Server> processes;
+  private @Nullable Leader leader;
+  private long clockErrorMs;
+  private long restoredMs;
+  private long restoreSeenMs;
+
+  SimulatedCluster(VirtualTime time, String settings) {
+    this.time = time;
+    String text = "{'sources': [{'at': 'till', " + settings + "}]}";
+    source = Sources.fromText(text.replace('\'', '"'), RULES).all().getFirst();
+    journal = new SimulatedJournal(time, epochAt(0));
+    var vocabulary = new Vocabulary(RULES.schema(), RULES.topology());
+    json = new RecordJson(new RecordMaker(source, vocabulary, List.of(), RULES.schema(), SECRET));
+    processes = IntStream.range(0, PROCESSES).mapToObj(Server::new).toList();
+    elect();
+    time.every(TICK_MS, this::tick);
+  }
+
+  long epochAt(long ms) {
+    return source.times().epochAt(START_MS + ms);
+  }
+
+  long startOf(long epoch) {
+    return source.times().startMs(epoch) - START_MS;
+  }
+
+  long sealedUntilMs() {
+    return startOf(journal.frontier().next().epoch());
+  }
+
+  /** The end of the gap that a restore may leave, or 0. */
+  long lostAtRestoreUntilMs() {
+    return restoreSeenMs == 0 ? 0 : restoreSeenMs + source.timing().maxAheadMs() + 200;
+  }
+
+  String status() {
+    return leader == null ? "no leader" : leader.term.status().toString();
+  }
+
+  int leadersNumber() {
+    return leader == null ? 0 : leader.process.number;
+  }
+
+  /** Whether a post that is sent there now is held up with no sign that the node acts on. */
+  boolean failsUnnoticed(int number) {
+    Server process = processes.get(number);
+    return !process.runs()
+        && (process.silentUntilMs - process.silentFromMs < NOTICED_AFTER_MS
+            || time.nowMs() - process.silentFromMs > source.timing().retryMs());
+  }
+
+  /** The reply may never come. */
+  void send(int process, Request request, Consumer<Reply> reply) {
+    time.after(time.between(1, 5), () -> processes.get(process).receive(request, null, reply));
+  }
+
+  /** The reply is empty if the post is not known to be saved. */
+  void feed(TopicPost post, Consumer<Optional<TopicPosition>> reply) {
+    if (leader == null || !leader.process.runs()) {
+      reply.accept(Optional.empty());
+      return;
+    }
+    long nowMs = leader.process.clock.nowMs();
+    List<TopicRecords> parts =
+        post.parts().stream().map(it -> TopicRecords.read(it, json, nowMs, _ -> {})).toList();
+    var _ =
+        leader
+            .term
+            .feed(post, parts)
+            .whenComplete((saved, _) -> reply.accept(Optional.ofNullable(saved)));
+  }
+
+  void pause(int number, long ms) {
+    Server process = processes.get(number);
+    process.fallSilent(ms);
+    if (leader != null && leader.process == process) {
+      journal.stallFor(Math.min(ms, ELECTION_MS));
+    }
+  }
+
+  void kill(int number, long ms) {
+    Server process = processes.get(number);
+    process.isDead = true;
+    process.fallSilent(ms);
+    if (leader != null && leader.process == process) {
+      depose();
+    }
+    time.after(ms, process::start);
+  }
+
+  void killAll(long ms) {
+    processes.forEach(process -> kill(process.number, ms));
+  }
+
+  /** Every process is down for so long, and starts again on a backup. */
+  void restore(Runnable backup, long ms) {
+    killAll(ms);
+    backup.run();
+    restoredMs = START_MS + time.nowMs() + ms;
+  }
+
+  /** Another replica says whether its folder is a copy that began after a time. */
+  private CompletableFuture<byte[]> answerAboutOrigin(String peer, int tag, byte[] request) {
+    var in = new ByteReader(request);
+    var _ = in.readVarint();
+    FolderOrigin.Kind kind =
+        in.readVarint() < restoredMs ? FolderOrigin.Kind.COPY : FolderOrigin.Kind.KEPT;
+    if (kind == FolderOrigin.Kind.COPY) {
+      restoreSeenMs = Math.max(restoreSeenMs, time.nowMs() + Math.max(0, clockErrorMs));
+    }
+    return CompletableFuture.completedFuture(
+        new byte[] {(byte) List.of(FolderOrigin.Kind.values()).indexOf(kind)});
+  }
+
+  /** Moves every process's clock. */
+  void setClocks(long errorMs) {
+    clockErrorMs = errorMs;
+  }
+
+  /** Ends the open epochs as gaps, so that all that is saved is in a batch. */
+  void close() {
+    long deadlineMs = time.nowMs() + 100_000;
+    while (!journal.frontier().closed()) {
+      if (time.nowMs() > deadlineMs) {
+        throw new AssertionError("it never closes: " + status());
+      } else if (leader != null) {
+        leader.term.beginClosing();
+      }
+      time.runFor(TICK_MS);
+    }
+  }
+
+  private void tick() {
+    processes.stream().filter(Server::runs).forEach(Server::tick);
+    if (leader == null) {
+      return;
+    } else if (leader.process.runs()) {
+      leader.tick();
+    } else if (leader.process.isMissed()) {
+      depose();
+    }
+  }
+
+  private CompletableFuture<?> call(String process) {
+    return processes.get(Integer.parseInt(process)).runs()
+        ? CompletableFuture.completedFuture(0L)
+        : CompletableFuture.failedFuture(noAnswer);
+  }
+
+  private void depose() {
+    Leader old = Objects.requireNonNull(leader);
+    leader = null;
+    old.log.end("it has lost the lead");
+    time.after(time.between(50, ELECTION_MS), this::elect);
+  }
+
+  private void elect() {
+    List<Server> running = processes.stream().limit(REPLICAS).filter(Server::runs).toList();
+    if (running.size() <= REPLICAS / 2) {
+      time.after(ELECTION_MS, this::elect);
+    } else {
+      leader = new Leader(running.get((int) time.between(0, running.size() - 1)));
+      time.tell("process " + leader.process.number + " leads");
+    }
+  }
+
+  private final class Server {
+    final int number;
+    AgreedClock clock;
+    RelayWatch relays;
+    ProcessWatch watch;
+    boolean isDead;
+    private long silentFromMs;
+    private long silentUntilMs;
+
+    Server(int number) {
+      this.number = number;
+      start();
+    }
+
+    private void start() {
+      isDead = false;
+      clock =
+          new AgreedClock(
+              List.of(),
+              _ -> new CompletableFuture<>(),
+              time::nowMs,
+              () -> START_MS + time.nowMs() + clockErrorMs);
+      relays = new RelayWatch(SimulatedCluster.this::call, time::nowMs);
+      watch =
+          new ProcessWatch(
+              Integer.toString(number),
+              () -> RING,
+              SimulatedCluster.this::call,
+              silent ->
+                  processes.stream().filter(Server::runs).forEach(it -> it.watch.hear(silent)),
+              time::nowMs);
+      time.after(0, this::tick);
+    }
+
+    void tick() {
+      clock.tend();
+      watch.tick();
+    }
+
+    void fallSilent(long ms) {
+      silentFromMs = time.nowMs();
+      silentUntilMs = silentFromMs + ms;
+    }
+
+    boolean runs() {
+      return !isDead && time.nowMs() >= silentUntilMs;
+    }
+
+    boolean isMissed() {
+      return !runs() && time.nowMs() - silentFromMs >= ELECTION_MS;
+    }
+
+    /** What waits for a paused process is done in any order when it wakes. */
+    void whenAwake(Runnable action) {
+      if (runs()) {
+        action.run();
+      } else {
+        time.after(Math.max(0, silentUntilMs - time.nowMs()) + time.between(0, 5), action);
+      }
+    }
+
+    void receive(Request request, @Nullable Server relay, Consumer<Reply> reply) {
+      if (isDead) {
+        reply.accept(Reply.TRY_AGAIN);
+      } else if (!runs()) {
+        whenAwake(() -> receive(request, relay, reply));
+      } else if (leader != null && leader.process == this) {
+        leader.take(request, relay, it -> whenAwake(() -> reply.accept(it)));
+      } else if (leader == null || relay != null) {
+        reply.accept(Reply.TRY_AGAIN);
+      } else if (watch.hasJustStoodStill()) {
+        Leader told = leader;
+        told.process.whenAwake(
+            () -> told.refused(LiveSource.NO_WRITER, "it has stood still", RefusedPost.unread()));
+        reply.accept(Reply.TRY_AGAIN);
+      } else {
+        Server target = leader.process;
+        time.after(
+            time.between(1, 5),
+            () -> target.receive(request, this, it -> whenAwake(() -> reply.accept(it))));
+      }
+    }
+  }
+
+  private final class Leader {
+    final Server process;
+    final SimulatedJournal.Term log;
+    final SourceTerm term;
+    private final List<Long> unansweredSinceMs = new ArrayList<>();
+
+    Leader(Server process) {
+      this.process = process;
+      log = journal.new Term(() -> processes.stream().limit(REPLICAS).anyMatch(Server::isMissed));
+      var clock =
+          new SourceTime(
+              process.clock,
+              Optional.empty(),
+              SimulatedCluster.this::answerAboutOrigin,
+              process.watch);
+      var origins = new OriginCalls(clock, List.of("peer"), List.of());
+      term = new SourceTerm(log, new HealthyMonitor(), this::context, clock, origins);
+      try {
+        term.begin();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    private SourceContext context(SavedPosts posts) {
+      return new SourceContext(
+          source,
+          epochAt(0),
+          /* expectsHistory= */ false,
+          RULES.schema(),
+          RULES::schema,
+          EpochLimits.NONE,
+          posts,
+          () -> 1 << 26);
+    }
+
+    void tick() {
+      long retryMs = source.timing().retryMs();
+      process
+          .relays
+          .newlySilent(retryMs)
+          .or(() -> process.watch.newlySilent(retryMs))
+          .ifPresent(term::postsMayHangAt);
+      term.tick(unansweredSinceMs.stream().reduce(process.clock.nowMs(), Math::min));
+    }
+
+    void refused(String writer, String why, RefusedPost post) {
+      if (!log.isOver()) {
+        term.refused(writer, why, post);
+      }
+    }
+
+    void take(Request request, @Nullable Server relay, Consumer<Reply> reply) {
+      if (relay != null && relay.number >= REPLICAS) {
+        process.relays.passedOnBy(Integer.toString(relay.number));
+      }
+      Long arrivedMs = process.clock.nowMs();
+      LiveSource.Post post;
+      try {
+        post = read(request, arrivedMs);
+      } catch (BadInput bad) {
+        refused(request.writer, String.valueOf(bad.getMessage()), salvage(request, arrivedMs));
+        reply.accept(Reply.BAD);
+        return;
+      }
+      unansweredSinceMs.add(arrivedMs);
+      var answer = new CompletableFuture<NodeSource.Answer>();
+      term.save(post, answer);
+      var _ =
+          answer.thenAccept(
+              it -> time.after(0, () -> process.whenAwake(() -> answer(it, arrivedMs, reply))));
+    }
+
+    private void answer(NodeSource.Answer answer, Long arrivedMs, Consumer<Reply> reply) {
+      if (!log.isOver()) {
+        term.answered(arrivedMs);
+      }
+      unansweredSinceMs.remove(arrivedMs);
+      reply.accept(
+          switch (answer) {
+            case NodeSource.Saved _ -> Reply.SAVED;
+            case NodeSource.WriterIsAt at -> new Reply(409, at.position().next());
+            case NodeSource.NotSaved _ -> Reply.TRY_AGAIN;
+          });
+    }
+
+    private LiveSource.Post read(Request request, long nowMs) {
+      byte[] body = request.body.getBytes(UTF_8);
+      long untilMs = request.untilMs == 0 ? 0 : START_MS + request.untilMs;
+      boolean isNumbered = request.seq > 0;
+      if (isNumbered) {
+        var _ = source.parseUntilNs(Long.toString(untilMs), nowMs);
+      }
+      return new LiveSource.Post(
+          request.writer,
+          json.read(body, 0, nowMs, _ -> {}),
+          nowMs,
+          untilMs,
+          request.isGap,
+          /* isLast= */ false,
+          request.key.isEmpty() && !isNumbered
+              ? null
+              : SourceRecord.Id.ofPost(request.key, body, SECRET),
+          isNumbered ? new LiveSource.Numbered(request.seq, untilMs * 1_000_000) : null);
+    }
+
+    private RefusedPost salvage(Request request, long nowMs) {
+      return source.isExact() || source.isByArrival()
+          ? RefusedPost.unread()
+          : json.salvage(request.body.getBytes(UTF_8), nowMs);
+    }
+  }
+
+  private static final class HealthyMonitor implements SourceTerm.Reader {
+    @Override
+    public Optional<String> whyNotReady() {
+      return Optional.empty();
+    }
+
+    @Override
+    public Optional<String> whyInDoubt() {
+      return Optional.empty();
+    }
+
+    @Override
+    public boolean hasPast() {
+      return true;
+    }
+
+    @Override
+    public long firstUnjudgedEpoch() {
+      return 0;
+    }
+
+    @Override
+    public boolean hasLostEpochs() {
+      return false;
+    }
+
+    @Override
+    public Optional<String> whyOverloaded(List<Batch> batches) {
+      return Optional.empty();
+    }
+
+    @Override
+    public void saved(List<Batch> batches, long submittedMs) {}
+  }
+}
