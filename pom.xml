@@ -21,6 +21,7 @@
     <module>verdicts</module>
     <module>transport</module>
     <module>migration</module>
+    <module>state</module>
     <module>engine</module>
     <module>storage</module>
     <module>backtest</module>
@@ -93,6 +94,11 @@
       <dependency>
         <groupId>dev.obligo</groupId>
         <artifactId>obligo-migration</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.obligo</groupId>
+        <artifactId>obligo-state</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

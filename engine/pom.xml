@@ -31,5 +31,9 @@
       <groupId>dev.obligo</groupId>
       <artifactId>obligo-migration</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.obligo</groupId>
+      <artifactId>obligo-state</artifactId>
+    </dependency>
   </dependencies>
 </project>

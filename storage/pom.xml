@@ -17,7 +17,11 @@
     </dependency>
     <dependency>
       <groupId>dev.obligo</groupId>
-      <artifactId>obligo-engine</artifactId>
+      <artifactId>obligo-verdicts</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.obligo</groupId>
+      <artifactId>obligo-state</artifactId>
     </dependency>
     <dependency>
       <groupId>org.rocksdb</groupId>

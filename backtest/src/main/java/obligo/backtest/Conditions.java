@@ -3,10 +3,10 @@ package obligo.backtest;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import obligo.engine.catchup.CatchUpLimits;
-import obligo.engine.durable.Durability;
+import obligo.engine.durable.rows.Durability;
 import obligo.engine.session.SessionMeter;
-import obligo.engine.store.MemoryStateStore;
-import obligo.engine.store.StateStore;
+import obligo.state.MemoryStateStore;
+import obligo.state.StateStore;
 import obligo.transport.Address;
 import obligo.transport.Wire;
 

@@ -2,8 +2,8 @@ package obligo.backtest;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import obligo.engine.durable.Durability;
-import obligo.engine.store.MemoryStateStore;
+import obligo.engine.durable.rows.Durability;
+import obligo.state.MemoryStateStore;
 
 /** The nodes' state stores. Each is replicated as its journal is, and is lost with it. */
 public final class VirtualStores {

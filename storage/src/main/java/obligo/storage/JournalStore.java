@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import obligo.engine.store.StateStore;
+import obligo.state.StateStore;
 
 /** The state store whose commits a journal carries, at one replica. */
 public interface JournalStore {

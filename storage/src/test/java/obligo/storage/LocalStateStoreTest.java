@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
-import obligo.engine.store.Keys;
-import obligo.engine.store.StateStore;
-import obligo.engine.store.Table;
+import obligo.state.Keys;
+import obligo.state.StateStore;
+import obligo.state.Table;
 import obligo.storage.state.StateStoreContract;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;

@@ -29,6 +29,7 @@ class LayeringTest {
           "verdicts",
           "transport",
           "migration",
+          "state",
           "engine",
           "storage",
           "backtest",
@@ -39,6 +40,7 @@ class LayeringTest {
           "testbed");
   private static final String[] CORE = {
     "obligo.migration..",
+    "obligo.state..",
     "obligo.engine..",
     "obligo.logic..",
     "obligo.planner..",
@@ -101,6 +103,17 @@ class LayeringTest {
         .dependOnClassesThat()
         .resideInAnyPackage(
             packages(MODULES.subList(MODULES.indexOf("language"), MODULES.indexOf("client"))))
+        .check(CLASSES);
+  }
+
+  @Test
+  void storageNeedsNoneOfTheEngine() {
+    noClasses()
+        .that()
+        .resideInAPackage("obligo.storage..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("obligo.engine..")
         .check(CLASSES);
   }
 

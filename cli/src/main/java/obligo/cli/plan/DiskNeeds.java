@@ -7,7 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import obligo.cli.Words;
-import obligo.engine.durable.Durability;
+import obligo.engine.durable.rows.Durability;
 import obligo.engine.rules.Plans;
 import obligo.language.Trigger;
 import obligo.language.Window;

@@ -3,18 +3,31 @@ package obligo.engine.durable;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
+import obligo.engine.durable.history.EventHistory;
+import obligo.engine.durable.owner.AskedSources;
+import obligo.engine.durable.owner.Audit;
+import obligo.engine.durable.owner.Copier;
+import obligo.engine.durable.owner.DurableOwner;
+import obligo.engine.durable.owner.InstanceTable;
+import obligo.engine.durable.owner.Intake;
+import obligo.engine.durable.owner.Recopier;
+import obligo.engine.durable.owner.StepOrder;
+import obligo.engine.durable.rows.DurableContext;
+import obligo.engine.durable.rows.LastingRules;
+import obligo.engine.durable.rows.Source;
+import obligo.engine.durable.rows.Weight;
 import obligo.engine.explain.Recollection;
 import obligo.engine.late.LateMatches;
 import obligo.engine.owner.Handover;
 import obligo.engine.owner.Waits;
 import obligo.engine.settler.Settler;
-import obligo.engine.store.Tables;
 import obligo.model.BadInput;
 import obligo.model.Epochs;
 import obligo.planner.RulePlan;
 import obligo.protocol.Answerer;
 import obligo.protocol.InstanceId;
 import obligo.protocol.Lasting;
+import obligo.state.Tables;
 import obligo.verdicts.FailureWindow;
 import obligo.verdicts.VerdictProducer;
 import obligo.verdicts.pending.PendingInstances;
@@ -35,8 +48,6 @@ import obligo.verdicts.shelf.ShelvedSet;
  * verdict given before it. So a successor finds a row for each saved instance that is still open.
  */
 public final class DurablePath implements Handover {
-  /** To read a row costs about so many units of a step's work. */
-  static final int WORK_A_ROW = 16;
 
   private static final int LEAST_ROWS_OF_A_STEP = 32;
 
@@ -115,7 +126,7 @@ public final class DurablePath implements Handover {
       long nonce,
       int workAStep) {
     int epochMs = context.epochMs();
-    rowsAStep = Math.max(LEAST_ROWS_OF_A_STEP, workAStep / WORK_A_ROW);
+    rowsAStep = Math.max(LEAST_ROWS_OF_A_STEP, workAStep / Weight.WORK_A_ROW);
     this.context = context;
     this.failures = failures;
     this.producer = producer;

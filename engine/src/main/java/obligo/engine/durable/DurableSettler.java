@@ -16,6 +16,17 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
+import obligo.engine.durable.keeper.Keepers;
+import obligo.engine.durable.owner.AskedSource;
+import obligo.engine.durable.rows.DurableContext;
+import obligo.engine.durable.rows.Source;
+import obligo.engine.durable.rows.Weight;
+import obligo.engine.durable.settler.Feed;
+import obligo.engine.durable.settler.ObligationTable;
+import obligo.engine.durable.settler.RollCalls;
+import obligo.engine.durable.settler.StoredObligation;
+import obligo.engine.durable.settler.StoredQuestions;
+import obligo.engine.durable.settler.Visits;
 import obligo.engine.settler.JournalReader;
 import obligo.engine.settler.LastingStates;
 import obligo.engine.settler.StateChanges;
@@ -38,8 +49,6 @@ import org.jspecify.annotations.Nullable;
  * answer those about large groups.
  */
 final class DurableSettler {
-  /** To pass so many events through the filter costs about as much as to read one row. */
-  static final int EVENTS_A_UNIT = 16;
 
   /** A member that has not said how far it is by then is followed from its first epoch. */
   private static final int ROLL_CALL_MS = 1_000;
@@ -387,7 +396,9 @@ final class DurableSettler {
   private void replayStates(long epoch, long through, int budget) {
     if (!questions.states().isEmpty() && states.isShed(epoch)) {
       isLeft = true;
-      workDone += states.replay(epoch, through, (long) EVENTS_A_UNIT * budget) / EVENTS_A_UNIT;
+      workDone +=
+          states.replay(epoch, through, (long) Weight.EVENTS_A_UNIT * budget)
+              / Weight.EVENTS_A_UNIT;
     } else if (feeds.values().stream().noneMatch(this::needsShedStates)) {
       states.endReplay();
     }
@@ -430,7 +441,7 @@ final class DurableSettler {
             : List.of(new Gap(context.node(), epochs.epoch(), epochs.through()));
     rest.feeds.values().forEach(feed -> feed.advance(context.node(), epochs.through(), gaps));
     table.noteEpoch();
-    workDone += 1L + epochs.events().size() / EVENTS_A_UNIT;
+    workDone += 1L + epochs.events().size() / Weight.EVENTS_A_UNIT;
     return true;
   }
 

@@ -2,9 +2,10 @@ package obligo.engine.durable;
 
 import java.util.HashMap;
 import java.util.Map;
+import obligo.engine.durable.rows.Progress;
 import obligo.engine.late.LateMatches;
-import obligo.engine.store.Tables;
 import obligo.formats.DelayedEvents;
+import obligo.state.Tables;
 
 /**
  * Other nodes' late events, which stored matches may be among. The first row has all that were

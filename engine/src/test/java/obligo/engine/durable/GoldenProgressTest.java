@@ -5,8 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import obligo.engine.store.Changes;
-import obligo.engine.store.Table;
+import obligo.engine.durable.history.FiledIndex;
+import obligo.engine.durable.owner.Heard;
+import obligo.engine.durable.settler.Account;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
@@ -16,6 +17,8 @@ import obligo.protocol.Gap;
 import obligo.protocol.InstanceId;
 import obligo.protocol.Lasting.Cursor;
 import obligo.protocol.Lasting.Share;
+import obligo.state.Changes;
+import obligo.state.Table;
 import org.junit.jupiter.api.Test;
 
 /** The rows that depend on timing. {@code DurablePathTest} pins the others. */

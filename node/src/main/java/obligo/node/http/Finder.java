@@ -17,7 +17,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import obligo.engine.durable.StoredSearch;
+import obligo.engine.durable.owner.StoredSearch;
 import obligo.engine.explain.InstanceExplainer;
 import obligo.engine.explain.Search;
 import obligo.formats.TimeRange;

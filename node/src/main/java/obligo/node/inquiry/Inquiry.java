@@ -46,7 +46,7 @@ public sealed interface Inquiry {
 
   /**
    * For the stored instances whose triggers have a value. The answer is a {@link
-   * obligo.engine.durable.StoredSearch.Result}.
+   * obligo.engine.durable.owner.StoredSearch.Result}.
    */
   record Open(String node, String key, long from, int entry, long to, int limit)
       implements Inquiry {

@@ -3,10 +3,10 @@ package obligo.storage.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
-import obligo.engine.store.Changes;
-import obligo.engine.store.MemoryStateStore;
-import obligo.engine.store.StateStore;
-import obligo.engine.store.Table;
+import obligo.state.Changes;
+import obligo.state.MemoryStateStore;
+import obligo.state.StateStore;
+import obligo.state.Table;
 import org.junit.jupiter.api.Test;
 
 class MemoryStateStoreTest extends StateStoreContract {

@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import obligo.backtest.VirtualCluster;
-import obligo.engine.store.MemoryStateStore;
+import obligo.state.MemoryStateStore;
 import obligo.verdicts.shelf.HeapShelfFiles;
 
 /**

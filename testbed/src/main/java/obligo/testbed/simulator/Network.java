@@ -9,7 +9,7 @@ import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.cli.traffic.Sites;
 import obligo.engine.catchup.CatchUpLimits;
-import obligo.engine.durable.Durability;
+import obligo.engine.durable.rows.Durability;
 import obligo.engine.session.SessionMeter;
 import obligo.formats.ByteReader;
 import obligo.testbed.oracle.Dice;

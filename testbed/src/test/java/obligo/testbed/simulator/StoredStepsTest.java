@@ -12,9 +12,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.function.LongConsumer;
 import obligo.backtest.Capacity;
 import obligo.engine.catchup.CatchUpLimits;
-import obligo.engine.store.MemoryStateStore;
-import obligo.engine.store.Table;
 import obligo.model.Verdict;
+import obligo.state.MemoryStateStore;
+import obligo.state.Table;
 import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
 

@@ -11,7 +11,6 @@ import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualMonitor;
 import obligo.backtest.VirtualTime;
 import obligo.engine.Tuning;
-import obligo.engine.store.MemoryStateStore;
 import obligo.language.Amendment;
 import obligo.language.RuleFile;
 import obligo.language.Rules;
@@ -20,6 +19,7 @@ import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.model.Verdict;
+import obligo.state.MemoryStateStore;
 import obligo.transport.Address;
 
 /** Three nodes whose instances go to the store at an age of three epochs. */

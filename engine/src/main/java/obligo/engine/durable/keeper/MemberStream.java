@@ -1,0 +1,289 @@
+package obligo.engine.durable.keeper;
+
+import static java.util.Objects.requireNonNull;
+import static obligo.protocol.Feed.RESET;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import obligo.engine.durable.history.EventFiler;
+import obligo.engine.durable.rows.AskedRows;
+import obligo.engine.durable.rows.DurableContext;
+import obligo.engine.durable.rows.Weight;
+import obligo.engine.durable.settler.Feed;
+import obligo.engine.durable.settler.ObligationTable;
+import obligo.engine.durable.settler.RecentKeys;
+import obligo.engine.durable.settler.StoredObligation;
+import obligo.engine.durable.settler.StoredQuestions;
+import obligo.engine.durable.settler.Visits;
+import obligo.planner.Query;
+import obligo.planner.QueryName;
+import obligo.planner.Values;
+import obligo.protocol.Answers;
+import obligo.protocol.Gap;
+import obligo.protocol.Lasting;
+import obligo.protocol.Matches;
+
+/**
+ * One member's keys, for the feeds of a share that are equally far. Each stretch of epochs is
+ * looked up in the table. Keys tell only how many events there were, so the member is then asked
+ * about the rows that test or report their fields.
+ */
+final class MemberStream {
+  /** The member is asked about rows that may have about so many matches at a time. */
+  private static final int MOST_MATCHES_CHECKED = 1 << 16;
+
+  private record Key(long high, int low) {}
+
+  @SuppressWarnings("ArrayRecordComponent") // Checks are never compared.
+  private record Check(
+      StoredObligation obligation, byte[] key, long witness, AskedRows.Row asked) {}
+
+  private final DurableContext context;
+  private final ObligationTable table;
+  private final StoredQuestions questions;
+  private final Lasting.Share share;
+  private final RecentKeys recentKeys;
+  private final ShareLoad load;
+  private final int member;
+  private final Map<Integer, Feed> feeds = new TreeMap<>();
+  private final Map<QueryName, Tap> taps = new LinkedHashMap<>();
+
+  private final Visits visits = new Visits();
+  private final Set<Gap> gaps = new LinkedHashSet<>();
+  private final List<Check> checks = new ArrayList<>();
+  private AskedRows checked;
+  private long mostMatchesOfChecks;
+  private boolean awaitsChecks;
+
+  /** The feeds have all through this epoch. The stretch after it ends with {@link #lookedUp}. */
+  private long delivered;
+
+  private long lookedUp;
+
+  MemberStream(
+      DurableContext context,
+      ObligationTable table,
+      StoredQuestions questions,
+      Lasting.Share share,
+      RecentKeys recentKeys,
+      ShareLoad load,
+      int member,
+      long through) {
+    this.context = context;
+    this.table = table;
+    this.questions = questions;
+    this.share = share;
+    this.recentKeys = recentKeys;
+    this.load = load;
+    this.member = member;
+    lookedUp = through;
+    delivered = through;
+    checked = new AskedRows(context, new int[] {member});
+  }
+
+  long lookedUp() {
+    return lookedUp;
+  }
+
+  /** By their accounts. One may be added only while this {@link #isBetweenStretches}. */
+  Map<Integer, Feed> feeds() {
+    return feeds;
+  }
+
+  boolean isBetweenStretches() {
+    return delivered == lookedUp;
+  }
+
+  boolean hasRowsLeft() {
+    return !visits.areOver();
+  }
+
+  /** Whether it is in the middle of a stretch, and some feed can take more of that. */
+  boolean canGoOn() {
+    return hasRowsLeft() && !awaitsChecks && feeds.values().stream().anyMatch(Feed::hasCredit);
+  }
+
+  /**
+   * Looks up more of its stretch, or begins the next, up to an epoch at most. Returns the work
+   * done, or 0 if it cannot.
+   */
+  int lookUp(Map<QueryName, Query> subjects, long limit, int budget) {
+    int work = isBetweenStretches() ? beginStretch(subjects, limit) : 0;
+    if (canGoOn()) {
+      work += visits.advance(budget);
+      if (!checks.isEmpty() && (visits.areOver() || mostMatchesOfChecks >= MOST_MATCHES_CHECKED)) {
+        checked.ask(/* isUrgent= */ true);
+        awaitsChecks = true;
+      }
+    }
+    return work;
+  }
+
+  private int beginStretch(Map<QueryName, Query> subjects, long limit) {
+    if (subjects.isEmpty() || lookedUp >= limit) {
+      return 0;
+    }
+    subjects.forEach(
+        (name, query) ->
+            taps.computeIfAbsent(name, _ -> new Tap(context.peers(), member, share, query)));
+    long last = limit;
+    for (Tap tap : taps.values()) {
+      Answers next = tap.after(lookedUp);
+      last = Math.min(last, next == null ? lookedUp : next.coverage().through());
+    }
+    if (last == lookedUp) {
+      return 0;
+    }
+    lookedUp = last;
+    feeds.values().forEach(feed -> feed.noteLookedUp(member, lookedUp));
+    int work = 1;
+    for (Tap tap : taps.values()) {
+      Answers fed = requireNonNull(tap.after(delivered));
+      work += fed.matches().size() / Weight.EVENTS_A_UNIT;
+      for (Gap gap : fed.gaps()) {
+        if (gap.to() > delivered && gap.from() <= last) {
+          gaps.add(new Gap(member, Math.max(gap.from(), delivered + 1), Math.min(gap.to(), last)));
+        }
+      }
+      switch (tap.query()) {
+        case Query.Events events -> {
+          remember(events.index().name(), fed.matches());
+          visit(events.index().name(), fed.matches());
+        }
+        case Query.States state -> visit(state, fed.matches());
+      }
+    }
+    return work;
+  }
+
+  private void remember(QueryName index, Matches keys) {
+    if (recentKeys.extend(index, member, delivered + 1, lookedUp)) {
+      gaps.forEach(recentKeys::add);
+      for (int at : inTheStretch(keys)) {
+        recentKeys.add(index, keys.keyHigh(at), keys.keyLow(at), keys.epoch(at));
+        load.countKey(keys.epoch(at));
+      }
+    }
+  }
+
+  private int[] inTheStretch(Matches keys) {
+    return IntStream.range(0, keys.size())
+        .filter(at -> delivered < keys.epoch(at) && keys.epoch(at) <= lookedUp)
+        .toArray();
+  }
+
+  private void visit(Query.States state, Matches keys) {
+    for (int at : inTheStretch(keys)) {
+      long epoch = keys.epoch(at);
+      boolean isReset = keys.value(at) >= RESET;
+      long value = keys.value(at) - (isReset ? RESET : 0);
+      ObligationTable.KeyVisitor visitor =
+          (key, row, _, _) -> {
+            if (epoch <= row.to()) {
+              offer(row, key, Matches.NO_WITNESS, epoch, value);
+            }
+          };
+      if (isReset) {
+        table.visitAll(state, visits, visitor);
+      } else {
+        table.visit(state, keys.keyHigh(at), keys.keyLow(at), visits, visitor);
+      }
+    }
+  }
+
+  /** Each row is visited once, and is given its matches in order. */
+  private void visit(QueryName subject, Matches keys) {
+    Map<Key, NavigableMap<Long, Long>> countsByKey = new LinkedHashMap<>();
+    for (int at : inTheStretch(keys)) {
+      if (table.mayMatch(subject, keys.keyHigh(at))) {
+        countsByKey
+            .computeIfAbsent(new Key(keys.keyHigh(at), keys.keyLow(at)), _ -> new TreeMap<>())
+            .merge(keys.epoch(at), keys.value(at), Long::sum);
+      }
+    }
+    countsByKey.forEach(
+        (digest, counts) ->
+            table.visitMatches(
+                subject,
+                digest.high,
+                digest.low,
+                counts.size(),
+                visits,
+                (key, row, witness) ->
+                    match(
+                        row,
+                        key,
+                        witness,
+                        digest,
+                        counts.subMap(row.from(), true, row.to(), true))));
+  }
+
+  private void match(
+      StoredObligation row, byte[] key, long witness, Key digest, NavigableMap<Long, Long> counts) {
+    if (!EventFiler.readsEvents((Query.Events) questions.query(row.question()))) {
+      counts.forEach((epoch, count) -> offer(row, key, witness, epoch, count));
+    } else if (!counts.isEmpty() && feeds.containsKey(row.owner())) {
+      AskedRows.Row asked =
+          checked.add(
+              questions.get(row.question()),
+              digest.high,
+              digest.low,
+              table.argumentsOf(row),
+              Math.max(row.from(), delivered + 1),
+              Math.min(row.to(), lookedUp));
+      checks.add(new Check(row, key, witness, asked));
+      counts.values().forEach(count -> mostMatchesOfChecks += count);
+    }
+  }
+
+  private void offer(StoredObligation row, byte[] key, long witness, long epoch, long value) {
+    offer(
+        row,
+        new Feed.Found(
+            row.tag(), member, epoch, value, Values.NONE, witness, questions.ifAny(row, key)));
+  }
+
+  private void offer(StoredObligation row, Feed.Found found) {
+    Feed feed = feeds.get(row.owner());
+    if (feed != null) {
+      feed.offer(found);
+    }
+  }
+
+  /** Gives the feeds what the member has answered, and ends the stretch if that was the last. */
+  void deliver() {
+    if (awaitsChecks && checked.areAnsweredBy(member, lookedUp)) {
+      for (Check check : checks) {
+        StoredObligation row = check.obligation();
+        Feed.Found.forEachIn(
+            check.asked().matches(),
+            row.tag(),
+            check.witness(),
+            questions.ifAny(row, check.key()),
+            found -> offer(row, found));
+      }
+      checks.clear();
+      checked = new AskedRows(context, new int[] {member});
+      mostMatchesOfChecks = 0;
+      awaitsChecks = false;
+    }
+    if (!isBetweenStretches() && visits.areOver() && !awaitsChecks) {
+      List<Gap> found = List.copyOf(gaps);
+      feeds.values().forEach(feed -> feed.advance(member, lookedUp, found));
+      gaps.clear();
+      delivered = lookedUp;
+    }
+  }
+
+  void cancel() {
+    taps.values().forEach(Tap::cancel);
+    checked.cancel();
+  }
+}

@@ -1,0 +1,148 @@
+package obligo.engine.durable.owner;
+
+import java.util.Set;
+import java.util.TreeSet;
+import obligo.engine.CannotResume;
+import obligo.engine.durable.rows.DurableContext;
+import obligo.engine.durable.rows.InstanceKeys;
+import obligo.engine.durable.rows.Progress;
+import obligo.language.Abandonments;
+import obligo.model.Evidence;
+import obligo.model.Verdict;
+import obligo.protocol.InstanceId;
+import obligo.state.Table;
+import obligo.verdicts.VerdictProducer;
+import obligo.verdicts.pending.EpochInstances;
+import obligo.verdicts.pending.PendingInstances;
+import obligo.verdicts.shelf.InstanceList;
+import obligo.verdicts.shelf.ShelfKey;
+
+/**
+ * Makes sure that a new monitor's store has a row for each copied instance that the log has open.
+ * Each cut saves their number, which can only fall. If the log has more, it has gone back, as in a
+ * copy whose folders are of different moments. Only then are they compared one by one.
+ */
+public final class Audit {
+  private enum Stage {
+    PENDING,
+    SHELVED,
+    OVER
+  }
+
+  private final DurableContext context;
+  private final VerdictProducer producer;
+  private final PendingInstances pending;
+  private final Intake intake;
+  private final DurableOwner owner;
+  private final long copied;
+  private final Set<String> rulesWithoutRows = new TreeSet<>();
+  private Stage stage = Stage.OVER;
+  private long nextEpoch;
+  private int nextEntry;
+  private ShelfKey nextShelved = ShelfKey.FIRST;
+
+  public Audit(
+      DurableContext context, VerdictProducer producer, Intake intake, DurableOwner owner) {
+    this.context = context;
+    this.producer = producer;
+    this.intake = intake;
+    this.owner = owner;
+    pending = producer.pending();
+    copied = Copier.saved(context.tables());
+    // An earlier release's store has no count, and so vouches for none of them.
+    long[] counted = {0};
+    Progress.OPEN.forEach(context.tables(), (in, _) -> counted[0] = in.readVarint());
+    if (copied > 0 && (pending.firstUndeclared() < copied || openBefore(copied) > counted[0])) {
+      stage = Stage.PENDING;
+    }
+  }
+
+  /** Until then no stored instance may be judged, and none may be shelved. */
+  public boolean isOver() {
+    return stage == Stage.OVER;
+  }
+
+  /** Comes just before a cut, which has the instances before this epoch. */
+  public void write(long end) {
+    if (isOver()) {
+      Progress.OPEN.put(context.tables(), 0, out -> out.writeVarint(openBefore(end)));
+    }
+  }
+
+  private long openBefore(long end) {
+    long open = producer.shelved().openInstances();
+    for (long epoch = pending.firstPendingFrom(0);
+        epoch < end;
+        epoch = pending.firstPendingFrom(epoch + 1)) {
+      open += pending.openInstances(epoch);
+    }
+    return open;
+  }
+
+  /** Returns the work done. Throws {@link CannotResume} at its end, if a row is missing. */
+  public int step(int budget) {
+    return switch (stage) {
+      case PENDING -> pending.firstUndeclared() < copied ? 0 : checkPending(budget);
+      case SHELVED -> checkShelved();
+      case OVER -> 0;
+    };
+  }
+
+  private int checkPending(int budget) {
+    int work = 0;
+    for (; work < budget && nextEpoch < copied; work++) {
+      EpochInstances open = pending.epochInstances(nextEpoch);
+      if (open == null || nextEntry >= open.size()) {
+        nextEpoch = pending.firstPendingFrom(nextEpoch + 1);
+        nextEntry = 0;
+        continue;
+      }
+      for (int slot = 0; open.isOpen(nextEntry) && slot < open.slots(nextEntry); slot++) {
+        if (open.isOpen(nextEntry, slot) && intake.takes(nextEpoch, open.rule(nextEntry, slot))) {
+          check(new InstanceId(nextEpoch, nextEntry, open.rule(nextEntry, slot)));
+        }
+      }
+      nextEntry++;
+    }
+    if (nextEpoch < copied) {
+      return work;
+    }
+    stage = Stage.SHELVED;
+    return work + checkShelved();
+  }
+
+  private int checkShelved() {
+    InstanceList page = producer.shelvedFrom(nextShelved);
+    if (page == null) {
+      return 0;
+    }
+    for (int place = 0; place < page.size(); place++) {
+      ShelfKey key = page.key(place);
+      nextShelved = key.next();
+      if (key.epoch() < copied) {
+        check(new InstanceId(key.epoch(), key.entry(), key.rule()));
+      }
+    }
+    if (page.size() > 0 && nextShelved.epoch() < copied) {
+      var _ = producer.shelvedFrom(nextShelved);
+    } else if (rulesWithoutRows.isEmpty()) {
+      stage = Stage.OVER;
+    } else {
+      throw CannotResume.withoutTheRowsOf(rulesWithoutRows);
+    }
+    return page.size();
+  }
+
+  private void check(InstanceId id) {
+    if (context.tables().get(Table.INSTANCES, InstanceKeys.of(id)) != null) {
+      return;
+    }
+    int version = context.plans().rulebook().inForceAt(id.epoch()).number();
+    if (context.plans().isAbandoned(version, id.rule(), context.node(), id.epoch())) {
+      owner.decide(
+          id, new Judge.Decision(Verdict.UNDECIDED, new Evidence(null, Abandonments.REASON)));
+    } else {
+      rulesWithoutRows.add(context.plans().version(version).rule(id.rule()).source().name());
+    }
+  }
+}

@@ -1,0 +1,249 @@
+package obligo.engine.durable.owner;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
+import obligo.engine.durable.rows.AskedRows;
+import obligo.engine.durable.rows.DurableContext;
+import obligo.engine.durable.rows.Weight;
+import obligo.engine.rules.Plans;
+import obligo.language.Abandonments;
+import obligo.logic.Evaluator;
+import obligo.logic.Facts;
+import obligo.logic.Forecast;
+import obligo.logic.Formula;
+import obligo.logic.Residual;
+import obligo.model.Epochs;
+import obligo.model.Evidence;
+import obligo.model.Verdict;
+import obligo.planner.Need;
+import obligo.planner.RulePlan;
+import obligo.protocol.InstanceId;
+import obligo.verdicts.pending.Doubts;
+import org.jspecify.annotations.Nullable;
+
+/** Judges a stored instance. It then sets its deadlines and writes its rows, or deletes them. */
+final class Judge {
+  /** An instance is folded once it has so many matches, and then whenever they have doubled. */
+  private static final int LEAST_MATCHES_TO_FOLD = 16;
+
+  private static final String NEVER_ASKED =
+      "an earlier release stored it without asking a node that it reads";
+
+  /** Its basis holds only until the next instance is judged. */
+  record Decision(Verdict verdict, Evidence evidence, Doubts.Basis basis) {
+    Decision(Verdict verdict, Evidence evidence) {
+      this(verdict, evidence, Doubts.Basis.USUAL);
+    }
+  }
+
+  private final int owner;
+  private final Plans plans;
+  private final InstanceTable instances;
+  private final StoredSteps steps;
+  private final Deadlines deadlines;
+  private final Evaluator evaluator = new Evaluator();
+  private final StoredFacts known;
+  private final Facts facts;
+  private long standInsBefore;
+
+  Judge(
+      DurableContext context,
+      InstanceTable instances,
+      AskedSources sources,
+      StoredSteps steps,
+      Deadlines deadlines) {
+    owner = context.node();
+    plans = context.plans();
+    this.instances = instances;
+    this.steps = steps;
+    this.deadlines = deadlines;
+    known = new StoredFacts(context, instances.reports(), sources, steps.forerunners());
+    facts = known.facts;
+  }
+
+  /** Returns null if the instance stays open. */
+  @Nullable Decision judge(StoredInstance instance) {
+    standInsBefore = facts.workOnStandIns();
+    Map<StoredSteps.Subject, StoredInstance> ownSteps =
+        instance.rule.steps().isEmpty() ? Map.of() : steps.askedOf(instance);
+    Decision decision = decide(instance, ownSteps);
+    if (decision != null) {
+      ownSteps.values().forEach(steps::end);
+      steps.end(instance);
+    } else {
+      foldIfLarge(instance);
+      write(instance, ownSteps.values());
+    }
+    return decision;
+  }
+
+  /** What the last judgement cost, in readings of a small row. */
+  int lastWork() {
+    long small = known.matches + facts.workOnStandIns() - standInsBefore;
+    return 1 + known.steps.size() + (int) (small / Weight.WORK_A_ROW);
+  }
+
+  private @Nullable Decision decide(
+      StoredInstance instance, Map<StoredSteps.Subject, StoredInstance> ownSteps) {
+    if (plans.isAbandoned(instance.version, instance.id.rule(), owner, instance.id.epoch())) {
+      return decision(instance, Verdict.UNDECIDED, Abandonments.REASON);
+    }
+    long epoch = instance.anchor();
+    RulePlan rule =
+        gatherFacts(
+            instance,
+            subject ->
+                ownSteps.computeIfAbsent(
+                    subject, _ -> steps.add(instance, subject, ownSteps.values())));
+    Forecast forecast = evaluator.forecast(instance.formula(), epoch, facts);
+    Verdict verdict = forecast.verdict();
+    if (forecast.isProved()) {
+      return decision(
+          instance,
+          verdict,
+          verdict == Verdict.MET
+              ? ""
+              : plans
+                  .version(instance.version)
+                  .reason(rule, instance.formula(), epoch, facts, verdict));
+    } else if (known.awaited.isEmpty() && lastChanceOf(instance) == Epochs.FOREVER) {
+      throw new IllegalStateException(
+          "All is answered for " + instance.id + ", yet it has no verdict");
+    } else if (known.awaited.isEmpty()) {
+      return decision(instance, Verdict.UNDECIDED, Plans.RULE_ENDED);
+    } else if (known.isNeverAsked) {
+      return decision(instance, Verdict.UNDECIDED, NEVER_ASKED);
+    }
+    setDeadlines(instance, forecast.due());
+    return null;
+  }
+
+  private Decision decision(StoredInstance instance, Verdict verdict, String reason) {
+    boolean hasAllFacts = !instance.rule.steps().isEmpty() && instance.residual == null;
+    return new Decision(
+        verdict,
+        new Evidence(instance.trigger(), reason),
+        new Doubts.Basis(instance.delay, hasAllFacts ? facts::hasRowIn : _ -> true));
+  }
+
+  /** What is left to prove, unless it is about to get its verdict. This changes no row. */
+  Optional<Formula> leftOf(StoredInstance instance) {
+    if (plans.isAbandoned(instance.version, instance.id.rule(), owner, instance.id.epoch())) {
+      return Optional.empty();
+    }
+    long epoch = instance.anchor();
+    var _ = gatherFacts(instance, steps.of(instance)::get);
+    return known.awaited.isEmpty()
+            || evaluator.forecast(instance.formula(), epoch, facts).isProved()
+        ? Optional.empty()
+        : Optional.of(Residual.of(instance.formula(), epoch, facts).formula());
+  }
+
+  /** Returns its plan, with a lookup for each step that its matches call for. */
+  private RulePlan gatherFacts(
+      StoredInstance instance, Function<StoredSteps.Subject, @Nullable StoredInstance> stepOf) {
+    known.begin(instance, owner, lastChanceOf(instance));
+    RulePlan rule = instance.rule;
+    int slot = rule.lookups().size();
+    for (rule = rule.following(facts); slot < rule.lookups().size(); rule = rule.following(facts)) {
+      for (; slot < rule.lookups().size(); slot++) {
+        StoredInstance step = stepOf.apply(steps.subjectOf(instance, rule.lookups().get(slot)));
+        if (step != null) {
+          known.addStep(step, slot);
+        }
+      }
+    }
+    return rule;
+  }
+
+  private long lastChanceOf(StoredInstance instance) {
+    return plans.lastChance(instance.version, instance.id.rule());
+  }
+
+  private void setDeadlines(StoredInstance instance, long due) {
+    long[] epochs =
+        known.hasNewSteps
+                || known.awaited.stream()
+                    .anyMatch(each -> each.source().heard().through(each.row().id).most() >= due)
+            ? evaluator.wakeEpochs(instance.formula(), instance.anchor(), facts)
+            : new long[] {due};
+    for (StoredFacts.Awaited each : known.awaited) {
+      long to = lastNeededOf(each.source());
+      LongUnaryOperator next =
+          through -> Arrays.stream(epochs).filter(epoch -> epoch > through).reduce(to, Math::min);
+      AskedRows.Row early = steps.forerunners().of(each.row().id);
+      if (early != null) {
+        steps
+            .forerunners()
+            .sleep(each.row().id, Math.min(each.to(), next.applyAsLong(early.through().least())));
+      } else if (each.row().id.isBefore(each.source().heard().cursor().end())) {
+        // One that the cursor does not include is judged when it does.
+        deadlines.add(
+            each.source(), each.lookup().need().compareTo(Need.NODES) >= 0, next, instance.id);
+      }
+    }
+  }
+
+  private long lastNeededOf(AskedSource source) {
+    long last = -1;
+    for (int at = 0; at < known.awaited.size() && last < Epochs.FOREVER; at++) {
+      StoredFacts.Awaited each = known.awaited.get(at);
+      last = each.source().equals(source) ? Math.max(last, each.to()) : last;
+    }
+    return last;
+  }
+
+  private void foldIfLarge(StoredInstance instance) {
+    if (matchesOf(instance) < Math.max(LEAST_MATCHES_TO_FOLD, 2 * instance.matchesAfterFolding)) {
+      return;
+    }
+    instance.residual = Residual.of(instance.formula(), instance.anchor(), facts);
+    long[] keepFrom = instance.residual.keepFrom(facts);
+    instance.dropMatches(slot -> keepFrom[slot]);
+    known.steps.forEach(step -> step.row().dropMatches(_ -> keepFrom[step.slot()]));
+    RunningTotals.addUp(instance);
+    instance.matchesAfterFolding = matchesOf(instance);
+  }
+
+  private int matchesOf(StoredInstance instance) {
+    int matches = instance.matches.size();
+    for (StoredFacts.Answering step : known.steps) {
+      matches += step.row().matches.size();
+    }
+    return matches;
+  }
+
+  /** A step goes once no match calls for it. */
+  private void write(StoredInstance instance, Collection<StoredInstance> ownSteps) {
+    if (!ownSteps.isEmpty()) {
+      Set<StoredInstance> calledFor =
+          known.steps.stream().map(StoredFacts.Answering::row).collect(Collectors.toSet());
+      List<InstanceId> kept = new ArrayList<>();
+      for (StoredInstance step : ownSteps) {
+        if (known.mayLackCauses || calledFor.contains(step)) {
+          kept.add(step.id);
+          writeIfChanged(step);
+        } else {
+          steps.end(step);
+        }
+      }
+      instance.isChanged |= !kept.equals(instance.steps);
+      instance.steps = kept;
+    }
+    writeIfChanged(instance);
+  }
+
+  private void writeIfChanged(StoredInstance row) {
+    if (row.isChanged) {
+      instances.put(row);
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package obligo.engine.durable.owner;
+
+import java.util.List;
+import obligo.engine.durable.rows.InstanceKeys;
+import obligo.engine.durable.rows.Progress;
+import obligo.model.Epochs;
+import obligo.protocol.InstanceId;
+import obligo.state.Tables;
+
+/**
+ * A pass over all stored instances, after what no forecast foresees: a gap, a close or a new
+ * version of the rules.
+ */
+final class Review {
+  private static final InstanceId FIRST = InstanceId.firstOf(0);
+
+  private final Tables tables;
+  private final InstanceTable instances;
+  private InstanceId next = FIRST;
+  private int passesLeft;
+  private int version = 1;
+
+  Review(Tables tables, InstanceTable instances) {
+    this.tables = tables;
+    this.instances = instances;
+    Progress.REVIEW.forEach(
+        tables,
+        (in, _) -> {
+          next = InstanceKeys.read(in);
+          passesLeft = in.readInt();
+          version = in.readInt();
+        });
+  }
+
+  /** A pass that has begun is finished first, so that many causes starve no instance. */
+  void request() {
+    passesLeft = next.equals(FIRST) ? 1 : 2;
+  }
+
+  void noteVersion(int newest) {
+    if (newest > version) {
+      version = newest;
+      request();
+    }
+  }
+
+  /** The next instances to judge, of at most so many. There are none only if no pass is owed. */
+  List<StoredInstance> take(int limit) {
+    List<StoredInstance> rows = List.of();
+    while (passesLeft > 0 && rows.isEmpty()) {
+      InstanceTable.Page page = instances.scan(next, InstanceId.firstOf(Epochs.FOREVER), limit);
+      rows = page.rows();
+      passesLeft -= page.isLast() ? 1 : 0;
+      next = page.isLast() ? FIRST : rows.getLast().id.next();
+    }
+    return rows;
+  }
+
+  void write() {
+    Progress.REVIEW.put(
+        tables,
+        0,
+        out -> {
+          InstanceKeys.write(out, next);
+          out.writeVarint(passesLeft);
+          out.writeVarint(version);
+        });
+  }
+}

@@ -1,0 +1,170 @@
+package obligo.engine.durable.owner;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import obligo.engine.durable.rows.DurableContext;
+import obligo.engine.durable.rows.InstanceKeys;
+import obligo.engine.durable.rows.Progress;
+import obligo.engine.rules.Plans;
+import obligo.engine.rules.StepReach;
+import obligo.formats.ByteWriter;
+import obligo.model.Epochs;
+import obligo.planner.Plan;
+import obligo.protocol.InstanceId;
+
+/**
+ * Gives new steps their places in the order of instances, and their floors.
+ *
+ * <p>A cursor includes all rows before some id, and a step is new though its instance is old. So it
+ * sorts after the instances of the last epoch that has been copied whole, and before the next.
+ *
+ * <p>A step may read days that the journals have dropped, but only what lies near the match that
+ * calls for it can matter. So it asks from its <b>floor</b> on: the {@link StepReach} before the
+ * earliest match that could still have come.
+ */
+public final class StepOrder {
+  /** No instance has this entry. */
+  private static final int ENTRY = Integer.MAX_VALUE;
+
+  private final DurableContext context;
+
+  private final int nonce;
+
+  /** The floors of the steps that some source has yet to include, each with the newest such. */
+  private final NavigableMap<Long, InstanceId> unanswered = new TreeMap<>();
+
+  private final Int2LongMap reachOfVersions = new Int2LongOpenHashMap();
+  private InstanceId next = InstanceId.firstOf(0);
+  private long firstOwed;
+
+  /** The journals may have dropped all earlier epochs. */
+  private long released;
+
+  public StepOrder(DurableContext context, long nonce) {
+    this.context = context;
+
+    this.nonce = new SplittableRandom(~nonce).nextInt(Integer.MAX_VALUE);
+
+    Progress.STEPS.forEach(
+        context.tables(),
+        (in, _) -> {
+          next = InstanceKeys.read(in);
+          released = in.readVarint();
+          for (int left = in.readCount(); left > 0; left--) {
+            unanswered.put(in.readVarint(), InstanceKeys.read(in));
+          }
+        });
+    noteCopied(Copier.saved(context.tables()));
+  }
+
+  /** Notes what the sources may yet tell. It comes before the first step is given a floor. */
+  public void follow(AskedSources sources) {
+    firstOwed = sources.firstOwedEpoch();
+  }
+
+  static boolean isStep(InstanceId id) {
+    return id.entry() == ENTRY;
+  }
+
+  /** Sorts after an epoch's instances, and at or before the steps that follow them. */
+  static InstanceId afterInstancesOf(long epoch) {
+    return new InstanceId(epoch, ENTRY, 0);
+  }
+
+  /** Notes that all epochs before this one have been copied whole. */
+  public void noteCopied(long end) {
+    if (end > 0 && next.isBefore(afterInstancesOf(end - 1))) {
+      next = afterInstancesOf(end - 1);
+    }
+  }
+
+  /** No row will ever be added before this one. */
+  public InstanceId end() {
+    return next;
+  }
+
+  int nonce() {
+    return nonce;
+  }
+
+  /** For a new step, which matches of these other steps may call for. */
+  long floorOf(long reach, Stream<StoredInstance.Step> binders) {
+    long floor =
+        binders
+            .map(StoredInstance.Step::floor)
+            .filter(unanswered::containsKey)
+            .reduce(before(reach), Math::min);
+    return keptFrom(floor);
+  }
+
+  /** The first epoch from this one on that the journals are sure to have. */
+  long keptFrom(long epoch) {
+    return Math.max(released, epoch);
+  }
+
+  InstanceId add(long floor) {
+    InstanceId id = next;
+    next = id.next();
+    unanswered.put(floor, id);
+    return id;
+  }
+
+  /** Comes just before a cut. No epoch before {@code oldest} has an open instance. */
+  public void write(long oldest, AskedSources sources) {
+    follow(sources);
+    unanswered.values().removeIf(newest -> sources.haveAllAnsweredBefore(newest.next()));
+    long first =
+        Math.min(
+            before(reachFrom(oldest)),
+            unanswered.isEmpty() ? Epochs.FOREVER : unanswered.firstKey());
+    if (firstOwed < Epochs.FOREVER) {
+      released =
+          Math.max(
+              released,
+              Math.max(first, Math.min(firstOwed, context.plans().firstReadFrom(oldest))));
+    }
+    Progress.STEPS.put(context.tables(), 0, this::write);
+  }
+
+  /** The first epoch that a successor could ask about, with the store as it was at the last cut. */
+  public long firstAsked() {
+    return firstOwed < Epochs.FOREVER ? Math.min(released, firstOwed) : Epochs.FOREVER;
+  }
+
+  private void write(ByteWriter out) {
+    InstanceKeys.write(out, next);
+    out.writeVarint(released);
+    out.writeVarint(unanswered.size());
+    unanswered.forEach(
+        (floor, newest) -> {
+          out.writeVarint(floor);
+          InstanceKeys.write(out, newest);
+        });
+  }
+
+  private long before(long reach) {
+    return Math.max(0, firstOwed - reach);
+  }
+
+  private long reachFrom(long epoch) {
+    Plans plans = context.plans();
+    return IntStream.rangeClosed(
+            plans.rulebook().inForceAt(epoch).number(), plans.rulebook().version())
+        .mapToLong(
+            version ->
+                reachOfVersions.computeIfAbsent(version, _ -> reachOf(plans.version(version))))
+        .reduce(0, Math::max);
+  }
+
+  private static long reachOf(Plan plan) {
+    return plan.rules().stream()
+        .filter(rule -> !rule.steps().isEmpty())
+        .mapToLong(rule -> new StepReach(rule).epochs())
+        .reduce(0, Math::max);
+  }
+}

@@ -1,0 +1,210 @@
+package obligo.engine.durable.owner;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import obligo.engine.durable.rows.AskedRows;
+import obligo.engine.durable.rows.DurableContext;
+import obligo.engine.durable.rows.Source;
+import obligo.engine.owner.AskedBatch;
+import obligo.logic.Facts;
+import obligo.model.Epochs;
+import obligo.planner.Lookup;
+import obligo.planner.Need;
+import obligo.planner.Query;
+import obligo.planner.Values;
+import obligo.protocol.Frontier;
+import obligo.protocol.Gap;
+import obligo.protocol.Matches;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers the facts of one stored instance at a time, from its rows and the cursors. */
+final class StoredFacts {
+  /** A source that owes a row more, through an epoch. */
+  record Awaited(StoredInstance row, Lookup lookup, AskedSource source, long to) {}
+
+  /** A step, and the slot of the facts that it answers. */
+  record Answering(StoredInstance row, int slot) {}
+
+  final Facts facts;
+  final List<Awaited> awaited = new ArrayList<>();
+  final List<Answering> steps = new ArrayList<>();
+
+  /** How many matches it has read. */
+  int matches;
+
+  /** Whether some step has yet to be included by a cursor, so that the store lacks its facts. */
+  boolean hasNewSteps;
+
+  /** Whether the matches of such a step could call for further steps. */
+  boolean mayLackCauses;
+
+  /** Whether a source will never answer for one of its rows. */
+  boolean isNeverAsked;
+
+  private final LargeReports reports;
+  private final AskedSources sources;
+  private final Forerunners forerunners;
+
+  /** By slot and node, the last value of its states, which are off at first. */
+  private final Long2IntMap states = new Long2IntOpenHashMap(2);
+
+  /** For each slot that keepers answer, how far the first and the second have. */
+  private final Int2ObjectMap<List<Frontier>> ofKeepers = new Int2ObjectOpenHashMap<>(2);
+
+  private long lastChance;
+
+  StoredFacts(
+      DurableContext context, LargeReports reports, AskedSources sources, Forerunners forerunners) {
+    facts = new Facts(context.plans().cache().pastEpochs());
+    this.reports = reports;
+    this.sources = sources;
+    this.forerunners = forerunners;
+  }
+
+  /** Forgets the last instance, and takes the facts in this one's own row, through an epoch. */
+  void begin(StoredInstance instance, int owner, long lastEpoch) {
+    lastChance = lastEpoch;
+    instance.rule.begin(facts, instance.trigger(), owner, instance.anchor(), instance.index);
+    awaited.clear();
+    steps.clear();
+    states.clear();
+    ofKeepers.clear();
+    matches = 0;
+    hasNewSteps = false;
+    mayLackCauses = false;
+    isNeverAsked = false;
+    instance.lookups().forEach(lookup -> addCursors(instance, lookup, lookup.slot(), null));
+    for (int at = 0; at < instance.matches.size(); at++) {
+      addMatch(instance, at, instance.matches.obligation(at));
+    }
+  }
+
+  void addStep(StoredInstance row, int slot) {
+    steps.add(new Answering(row, slot));
+    Lookup lookup = row.lookups().getFirst();
+    List<AskedSource> place = sources.of(row, lookup);
+    long including =
+        place.stream().filter(source -> row.id.isBefore(source.heard().firstUnanswered())).count();
+    // One member's cursor may bring the only match that is needed before the forerunner does.
+    if (including == place.size()
+        || (including > 0 && place.getFirst().nodes().length > 1)
+        || row.isSatisfied(lookup, lastChance)) {
+      forerunners.remove(row.id);
+    } else {
+      hasNewSteps = true;
+      mayLackCauses |= lookup.need() == Need.EVENTS;
+    }
+    AskedRows.Row early = forerunners.of(row.id);
+    addCursors(row, lookup, slot, early);
+    long first = Math.max(0, row.anchor() + lookup.first());
+    if (first < row.from(lookup) && lookup.query() instanceof Query.Events) {
+      facts.unasked(slot, first, row.from(lookup) - 1);
+    }
+    for (int at = 0; early == null && at < row.matches.size(); at++) {
+      addMatch(row, at, slot);
+    }
+    for (int at = 0; early != null && at < early.matches().size(); at++) {
+      Matches found = early.matches();
+      if (found.epoch(at) <= early.through().at(found.node(at))) {
+        addMatch(lookup.query(), found, at, found.report(at), slot);
+      }
+    }
+  }
+
+  /** A forerunner's answers, if there are any, stand in for the cursors. */
+  private void addCursors(
+      StoredInstance row, Lookup lookup, int slot, AskedRows.@Nullable Row early) {
+    List<AskedSource> place = sources.of(row, lookup);
+    long to = Math.min(row.to(lookup), lastChance);
+    List<Frontier> known = new ArrayList<>(place.size());
+    long furthest = place.isEmpty() ? Epochs.FOREVER : -1;
+    for (AskedSource source : place) {
+      known.add(
+          early != null
+              ? early.through()
+              : source.offsetOfNodes() > 0
+                  ? known.getFirst()
+                  : AskedSources.through(place, source, row.id));
+      furthest = Math.max(furthest, Math.min(to, known.getLast().most()));
+    }
+    facts.heard(slot, furthest);
+    for (int at = 0; at < place.size(); at++) {
+      AskedSource source = place.get(at);
+      Frontier own = source.heard().through(row.id);
+      if (source.offsetOfNodes() == 0) {
+        addLate(slot, source.nodes(), known.get(at), furthest);
+      } else if (early == null && lookup.need() != Need.ANY) {
+        ofKeepers.put(slot, List.of(place.getFirst().heard().through(row.id), own));
+      }
+      if (early == null) {
+        addGaps(lookup, slot, source.heard().gapsIn(row.from(lookup), to), own);
+      }
+      if (known.get(at).least() < to && !row.isSatisfied(lookup, lastChance)) {
+        awaited.add(new Awaited(row, lookup, source, to));
+        isNeverAsked |= source.heard().isNeverAsked(row.id);
+      }
+    }
+    if (early != null) {
+      addGaps(lookup, slot, early.gaps(), early.through());
+    }
+  }
+
+  private void addLate(int slot, int[] nodes, Frontier through, long furthest) {
+    for (int at = 0; through.least() < furthest && at < nodes.length; at++) {
+      if (through.at(nodes[at]) < furthest) {
+        facts.late(slot, nodes[at], through.at(nodes[at]));
+      }
+    }
+  }
+
+  /**
+   * Both keepers tell of the same matches. Of each node, those count of the one that is further.
+   */
+  private boolean counts(int slot, int node, boolean isOfTheSecond) {
+    List<Frontier> keepers = ofKeepers.get(slot);
+    return keepers == null
+        || isOfTheSecond == (keepers.getLast().at(node) > keepers.getFirst().at(node));
+  }
+
+  private void addGaps(Lookup lookup, int slot, List<Gap> gaps, Frontier through) {
+    for (Gap gap : lookup.query() instanceof Query.Events ? gaps : List.<Gap>of()) {
+      facts.gap(
+          slot,
+          gap.node(),
+          gap.from(),
+          Math.min(gap.to(), Math.min(lastChance, through.at(gap.node()))));
+    }
+  }
+
+  private void addMatch(StoredInstance row, int at, int slot) {
+    Query query = row.lookupOfMatch(at).query();
+    addMatch(
+        query,
+        row.matches,
+        at,
+        query instanceof Query.Events events ? reports.reportOf(row, at, events) : Values.NONE,
+        slot);
+  }
+
+  private void addMatch(Query query, Matches matches, int at, Values report, int slot) {
+    this.matches++;
+    int node = matches.node(at) % Source.FIRST_SHARE;
+    long epoch = matches.epoch(at);
+    if (epoch > lastChance || !counts(slot, node, node != matches.node(at))) {
+      return;
+    }
+    if (!(query instanceof Query.Events events)) {
+      int value = (int) matches.value(at);
+      int was = states.put((long) slot << Integer.SIZE | node, value);
+      AskedBatch.copyChange(facts, slot, node, epoch, was, value);
+    } else if (events.reportsEvents()) {
+      facts.event(slot, node, epoch, (int) matches.value(at), events.eventOf(report));
+    } else {
+      facts.match(slot, node, epoch, matches.value(at));
+    }
+  }
+}

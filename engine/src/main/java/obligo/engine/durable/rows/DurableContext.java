@@ -1,0 +1,33 @@
+package obligo.engine.durable.rows;
+
+import java.util.function.LongSupplier;
+import java.util.function.ObjIntConsumer;
+import obligo.engine.rules.Plans;
+import obligo.model.Layout;
+import obligo.model.SavedEpochs;
+import obligo.protocol.KeyDigest;
+import obligo.protocol.Lasting;
+import obligo.protocol.Peers;
+import obligo.state.Tables;
+
+/**
+ * What the owner and the settler of one node's durable path share.
+ *
+ * @param instanceBytes the heap that open instances may take on the other paths
+ * @param sender sends a frame to a node, which may be this one
+ */
+public record DurableContext(
+    Layout layout,
+    int node,
+    int epochMs,
+    SavedEpochs journal,
+    Plans plans,
+    Tables tables,
+    Durability durability,
+    LongSupplier instanceBytes,
+    Peers peers,
+    ObjIntConsumer<Lasting> sender) {
+  public KeyDigest newDigest() {
+    return new KeyDigest(plans.cache().digestSecret());
+  }
+}

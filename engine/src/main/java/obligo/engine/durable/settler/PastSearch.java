@@ -1,0 +1,243 @@
+package obligo.engine.durable.settler;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
+import obligo.engine.durable.rows.AskedRows;
+import obligo.engine.durable.rows.DurableContext;
+import obligo.model.Epochs;
+import obligo.planner.Query;
+import obligo.planner.Values;
+import obligo.protocol.Frontier;
+import obligo.protocol.Gap;
+import obligo.protocol.InstanceId;
+import obligo.protocol.Lasting.Tag;
+import obligo.protocol.Matches;
+import obligo.protocol.Obligations;
+
+/**
+ * Brings a stored batch up to its feed. Ordinary obligations search the epochs that it came too
+ * late for. The feed goes on meanwhile, and what it finds for the batch waits here.
+ *
+ * <p>A group is asked through the hubs. Those need not tell exactly how far a member has come that
+ * is closed or out of step, so such a one is asked by itself. If it does not answer then, it is
+ * away, and the batch goes on without it.
+ */
+final class PastSearch {
+  private static final int PATIENCE_WITH_HUBS_MS = 700;
+  private static final int PATIENCE_WITH_MEMBERS_MS = 1_500;
+
+  private final DurableContext context;
+  private final Feed.Stored stored;
+  private final SoughtKeys sought;
+  private final int[] nodes;
+  private final Frontier upTo;
+  private final Set<Integer> leftOut;
+  private final Leg ofAll;
+  private final Map<Integer, Leg> ofOne = new TreeMap<>();
+  private final List<Feed.Found> later = new ArrayList<>();
+  private long patientUntilMs = Long.MAX_VALUE;
+
+  /** {@code leftOut} is the feed's own set, which may grow. */
+  PastSearch(
+      DurableContext context,
+      Feed.Stored stored,
+      SoughtKeys sought,
+      int[] nodes,
+      Frontier upTo,
+      Set<Integer> leftOut) {
+    this.leftOut = leftOut;
+    this.context = context;
+    this.stored = stored;
+    this.sought = sought;
+    this.nodes = nodes;
+    this.upTo = upTo;
+    ofAll =
+        new Leg(
+            nodes,
+            Arrays.stream(nodes)
+                .mapToLong(upTo::at)
+                .filter(epoch -> epoch < Epochs.FOREVER)
+                .max()
+                .orElse(-1));
+    Arrays.stream(nodes).filter(node -> upTo.at(node) == Epochs.FOREVER).forEach(this::askAlone);
+  }
+
+  int size() {
+    return stored.end() - stored.first();
+  }
+
+  Feed.Stored stored() {
+    return stored;
+  }
+
+  /** The {@code Weight} of the matches that it holds. */
+  long found() {
+    return held() + legs().mapToLong(leg -> leg.asked.found()).sum();
+  }
+
+  long mark() {
+    return stored.mark();
+  }
+
+  /** The instance after the batch's last. */
+  InstanceId end() {
+    return stored.instanceAt(stored.end() - 1).next();
+  }
+
+  /** Whether a feed that has all matches through these epochs may include the batch. */
+  boolean isReachedBy(IntToLongFunction through) {
+    return Arrays.stream(nodes).allMatch(node -> isReachedAt(node, through));
+  }
+
+  private boolean isReachedAt(int node, IntToLongFunction through) {
+    return leftOut.contains(node) || through.applyAsLong(node) >= upTo.at(node);
+  }
+
+  /** Asks whom it must, and returns whether all have answered. */
+  boolean advance(long nowMs) {
+    if (ofAll.asked.hasAnswers()) {
+      patientUntilMs = Math.min(patientUntilMs, nowMs + PATIENCE_WITH_HUBS_MS);
+    }
+    if (nowMs >= patientUntilMs && nodes.length > 1) {
+      Arrays.stream(nodes).filter(node -> !isAnsweredBy(node)).forEach(this::askAlone);
+    }
+    return Arrays.stream(nodes).allMatch(this::isAnsweredBy);
+  }
+
+  /**
+   * A member is absent too if it has fed keys, and does not answer the feed's questions about them.
+   * None is left out of a batch that is repeated: an owner that has had answers about a member
+   * could not tell them from later repeats.
+   */
+  List<Integer> absent(long nowMs, IntToLongFunction through) {
+    return nodes.length == 1
+            || stored.batch().isRepeated()
+            || nowMs - PATIENCE_WITH_MEMBERS_MS < patientUntilMs
+        ? List.of()
+        : Arrays.stream(nodes)
+            .filter(node -> !isAnsweredBy(node) || !isReachedAt(node, through))
+            .boxed()
+            .toList();
+  }
+
+  InstanceId first() {
+    return stored.instanceAt(stored.first());
+  }
+
+  private boolean isAnsweredBy(int node) {
+    return leftOut.contains(node) || legOf(node).asked.areAnsweredBy(node, upTo.at(node));
+  }
+
+  private void askAlone(int node) {
+    ofOne.computeIfAbsent(node, _ -> new Leg(new int[] {node}, upTo.at(node)));
+  }
+
+  private Leg legOf(int node) {
+    return ofOne.getOrDefault(node, ofAll);
+  }
+
+  private Stream<Leg> legs() {
+    return Stream.concat(Stream.of(ofAll), ofOne.values().stream());
+  }
+
+  /** Keeps what the feed has found, unless the search will find it too. */
+  void hold(Feed.Found found) {
+    if (found.epoch() > upTo.at(found.node())) {
+      later.add(found);
+    }
+  }
+
+  int held() {
+    return later.size();
+  }
+
+  /** Gives all the batch's matches, once all have answered. */
+  void forEach(Consumer<Feed.Found> taker) {
+    // A state is off unless an answer says otherwise, but the owner may know better.
+    for (int row = stored.first(); row < stored.end() && stored.batch().isRepeated(); row++) {
+      for (int node : stored.queryAt(row) instanceof Query.States ? nodes : new int[0]) {
+        if (from(row) <= upTo.at(node)) {
+          Tag tag = stored.batch().tags().get(row);
+          taker.accept(
+              new Feed.Found(
+                  tag, node, from(row), Matches.OFF, Values.NONE, Matches.NO_WITNESS, null));
+        }
+      }
+    }
+    legs()
+        .forEach(
+            leg ->
+                leg.forEach(
+                    found -> {
+                      if (found.epoch() <= upTo.at(found.node())
+                          && legOf(found.node()).equals(leg)) {
+                        taker.accept(found);
+                      }
+                    }));
+    later.forEach(taker);
+  }
+
+  List<Gap> gaps() {
+    return Stream.concat(sought.gaps().stream(), legs().flatMap(leg -> leg.asked.gaps().stream()))
+        .toList();
+  }
+
+  void cancel() {
+    legs().forEach(leg -> leg.asked.cancel());
+  }
+
+  /** A row about a state needs the value as of now, since it will hear only of changes. */
+  private long from(int row) {
+    long from = stored.batch().obligations().from(row);
+    return stored.queryAt(row) instanceof Query.States ? Math.clamp(upTo.least(), 0, from) : from;
+  }
+
+  /** The batch's rows, as one place is asked them. */
+  private final class Leg {
+    private final AskedRows asked;
+    private final Map<SoughtKeys.Key, AskedRows.Row> rows = new LinkedHashMap<>();
+
+    Leg(int[] place, long last) {
+      asked = new AskedRows(context, place);
+      Obligations batch = stored.batch().obligations();
+      for (SoughtKeys.Key key : sought.keys()) {
+        int row = key.row();
+        if (from(row) <= last) {
+          rows.put(
+              key,
+              asked.add(
+                  batch.questions().get(batch.question(row)),
+                  key.high(),
+                  key.low(),
+                  key.prefixBits(),
+                  batch.arguments(row),
+                  from(row),
+                  Math.min(batch.to(row), last)));
+        }
+      }
+      asked.ask(/* isUrgent= */ false);
+    }
+
+    void forEach(Consumer<Feed.Found> taker) {
+      rows.forEach(
+          (key, answered) -> {
+            int row = key.row();
+            boolean needsOne = stored.batch().obligations().needsAny(row);
+            Feed.Found.forEachIn(
+                answered.matches(),
+                stored.batch().tags().get(row),
+                key.witness(),
+                needsOne ? stored.keys().get(row) : null,
+                taker);
+          });
+    }
+  }
+}

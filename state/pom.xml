@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+  xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.obligo</groupId>
+    <artifactId>obligo</artifactId>
+    <version>0.2.0</version>
+  </parent>
+  <artifactId>obligo-state</artifactId>
+  <description>The interface of a node's state store, and one in the heap. No I/O, threads or clocks.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.obligo</groupId>
+      <artifactId>obligo-formats</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+  </dependencies>
+</project>
