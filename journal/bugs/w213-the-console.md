@@ -25,8 +25,8 @@ Three ways were weighed, and only the last was built.
 | Keep them in the index of each chunk | With 5,000 rules that is over 15 KB a chunk, and a list cannot give up the share of a deleted chunk |
 | The leader notes the ranges that its counter has passed over, and reads them when somebody asks | kept |
 
-So a cluster that nobody watches does no more work than before. A request reads for half a second at most, and the answer says if some is left. What that takes for days of a full-size log was not measured.
+So a cluster that nobody watches does no more work than before. A request reads for half a second at most, and the answer says if some is left. In one run, the leader was stopped and started three times while 30 million verdicts were logged, and then the whole log was restarted. The counts ended exact. A request counted about 10 million, so a day of a full-size partition would need the page open for hours.
 
-**Tests.** `LiveConsoleTest`, `ConsoleListsTest` and `ConsoleTest`, in Chromium, and `LogSearchTest`.
+**Tests.** `LiveConsoleTest`, `ConsoleListsTest` and `ConsoleTest`, in Chromium, `LogSearchTest` and `SkippedVerdictsTest`.
 
 **What is left.** A verdict does not name the nodes that it asked, so a node's page cannot list the instances that failed for want of its events. Where no deadline says when a verdict came, its place in the list can be 10 s early, and earlier once its partition's replicas have restarted. The overview's feed orders what came before it was opened by the events' epochs.
