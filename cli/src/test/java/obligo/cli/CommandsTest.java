@@ -152,6 +152,20 @@ class CommandsTest {
   }
 
   @Test
+  void checkNamesTheSettingsOfSourcesThatRestOnAnAssumption() throws IOException {
+    write("event a()");
+    String sources = "{\"sources\": [{\"from\": \"http\", \"at\": \"n\", %s}]}";
+    Path file = folder.resolve("sources.json");
+
+    Files.writeString(file, sources.formatted("\"time\": \"arrival\""));
+    assertThat(run("check", folder).out()).contains("\"time\": \"arrival\" at n: nothing holds");
+
+    Files.writeString(
+        file, sources.formatted("\"time\": \"/ts\", \"writers\": [\"w\"], \"exact\": true"));
+    assertThat(run("check", folder).out()).startsWith("ok").doesNotContain("assume");
+  }
+
+  @Test
   void fmtChangesAFileOnlyWithoutCheck() throws IOException {
     write("event  a ( )");
     assertThat(run("fmt", "--check", folder).status()).isEqualTo(1);

@@ -10,6 +10,9 @@ import obligo.node.report.ClusterStatus.Member;
 import obligo.node.report.ClusterStatus.Node;
 import obligo.node.report.ClusterStatus.Partition;
 import obligo.node.report.Trouble;
+import obligo.sources.Assumption;
+import obligo.sources.RecordCounts;
+import obligo.sources.SourceStatus;
 import org.junit.jupiter.api.Test;
 
 class StatusTextTest {
@@ -57,6 +60,21 @@ class StatusTextTest {
     assertThat(textOf(node("a", true), node("b", false)))
         .contains("Ledgers that are not sending: a\n");
     assertThat(textOf(node("a", false))).doesNotContain("sending");
+  }
+
+  @Test
+  void aSourceIsCalledExactOrHasItsAssumptionsNamed() {
+    assertThat(textOf(sourced("a"), sourced("b", Assumption.LATENESS)))
+        .contains("a: sealed until noon; exact;", "b: sealed until noon; lateness 2s;")
+        .contains("\"lateness\" at b: no record is later");
+  }
+
+  private static Node sourced(String name, Assumption... assumes) {
+    var source =
+        new SourceStatus(
+            "noon", 0, 2000, 2000, 0, RecordCounts.NONE, null, null, null, false, 0, null,
+            List.of(), List.of(), Map.of(), List.of(assumes));
+    return new Node(name, name, null, false, false, 0L, 0L, 0L, 0, Map.of(), source);
   }
 
   @Test
