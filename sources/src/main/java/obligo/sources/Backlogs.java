@@ -18,10 +18,11 @@ final class Backlogs {
     retryMs = timing.retryMs();
   }
 
-  void add(long reachedMs, long nowMs) {
-    long untilMs = Math.ceilDiv(nowMs + retryMs, STEP_MS) * STEP_MS;
+  /** The retry counts from {@code fromMs}. */
+  void add(long reachedMs, long fromMs) {
+    long untilMs = Math.ceilDiv(fromMs + retryMs, STEP_MS) * STEP_MS;
     while (!all.isEmpty() && all.getLast().reachedMs >= reachedMs) {
-      all.removeLast();
+      untilMs = Math.max(untilMs, all.removeLast().untilMs);
     }
     if (all.isEmpty() || all.getLast().untilMs < untilMs) {
       all.add(new Backlog(reachedMs, untilMs));

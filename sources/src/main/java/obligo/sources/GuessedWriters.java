@@ -89,8 +89,19 @@ abstract sealed class GuessedWriters extends WriterPolicy permits NamedWriters, 
 
   @Override
   void noteSilentReplica(long nowMs) {
-    state.doubts.awaited.add(
-        state.writersTimeMs(nowMs) - SILENCE_IS_NOTICED_WITHIN_MS - latenessMs(), nowMs);
+    awaitHangingPosts(nowMs);
+    state.frontiers.hasBacklog(state.writersTimeMs(nowMs) - SILENCE_IS_NOTICED_WITHIN_MS, nowMs);
+  }
+
+  @Override
+  void noteSilentProcess(String process, long nowMs) {
+    awaitHangingPosts(nowMs);
+  }
+
+  /** A post that was sent when the silence may have begun has a retry from then to come again. */
+  private void awaitHangingPosts(long nowMs) {
+    long sentMs = nowMs - SILENCE_IS_NOTICED_WITHIN_MS;
+    state.doubts.awaited.add(state.writersTimeMs(sentMs) - latenessMs(), sentMs);
   }
 
   @Override

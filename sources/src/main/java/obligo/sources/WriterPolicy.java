@@ -123,9 +123,7 @@ abstract sealed class WriterPolicy
   void noteSilentReplica(long nowMs) {}
 
   /** See {@link LiveSource#noteSilentProcess}. */
-  void noteSilentProcess(String process, long nowMs) {
-    noteSilentReplica(nowMs);
-  }
+  void noteSilentProcess(String process, long nowMs) {}
 
   /** See {@link LiveSource#noteLockedOut}. */
   void noteLockedOut(String writer, long nowMs) {}

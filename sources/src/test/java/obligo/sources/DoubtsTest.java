@@ -258,6 +258,17 @@ class DoubtsTest {
     assertThat(node.gaps()).isEmpty();
   }
 
+  @Test
+  void aSilentProcessHoldsANamedWriterBackByNoMoreThanItsRetry() {
+    TestNode node = steady(NAMED);
+    while (node.nowMs < 60_000) {
+      node.noteSilentReplica();
+      node.runUntil(node.nowMs + 100);
+      node.post("a", record("tick", 0, node.nowMs));
+    }
+    assertThat(node.sealedUntilMs()).isBetween(48_000L, 48_100L);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void byArrivalABriefOutageIsAGapUntilAFailedPostIsSentAgain(boolean isOfTheLeader) {
