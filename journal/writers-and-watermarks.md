@@ -60,6 +60,16 @@ It also found a post that kept arriving for 140 s while its answers were lost, a
 
 The figures are counted, not measured.
 
+**What it costs.** One run each of `faultcheck/run --scenario pause --sources http --nodes 4 --rate 200 --lean --seed 27000`, whose `retry` is 3 s, on four cores of a busy machine. No run had a wrong verdict. These are the median delays, in ms, of the verdicts that do not need the paused process.
+
+| build | a region's leader is paused | a settlement's | a partition's |
+| --- | --- | --- | --- |
+| `2ac8620d` | 236 | 253 | 717 |
+| the ring, with its second of noticing added to the wait | 4,225 | 2,120 | 1,902 |
+| the ring, waiting just `retry` | 3,320 | 1,293 | 1,395 |
+
+So every source that guesses now pays for any process's silence, which is one more reason for exact writers. All three runs failed `back-in-time` in the first pause, with delays of 5.6 to 6.6 s against 5, while the cores were fully busy: a failover and the hold of `retry` after it add up to that.
+
 ## What no design can know
 
 A process acts on its disk, its clocks and its messages. Take a rule that a sale is paid within 5 s. In each row, all of those are equal at every running process in both runs, up to the moment at which the promises demand `broken` in the legal run. So any design gives it in the other run too.

@@ -72,8 +72,22 @@ class StatusTextTest {
   private static Node sourced(String name, Assumption... assumes) {
     var source =
         new SourceStatus(
-            "noon", 0, 2000, 2000, 0, RecordCounts.NONE, null, null, null, false, 0, null,
-            List.of(), List.of(), Map.of(), List.of(assumes));
+            "noon",
+            0,
+            2000,
+            2000,
+            0,
+            RecordCounts.NONE,
+            null,
+            null,
+            null,
+            false,
+            0,
+            null,
+            List.of(),
+            List.of(),
+            Map.of(),
+            List.of(assumes));
     return new Node(name, name, null, false, false, 0L, 0L, 0L, 0, Map.of(), source);
   }
 
