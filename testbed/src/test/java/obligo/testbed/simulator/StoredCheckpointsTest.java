@@ -23,13 +23,19 @@ import obligo.engine.rules.Plans;
 import obligo.engine.settler.InquiredStates;
 import obligo.formats.VerdictJson;
 import obligo.golden.Golden;
+import obligo.language.Amendment;
+import obligo.language.Rule;
+import obligo.language.RuleFile;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
+import obligo.model.Batch;
 import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.Evidence;
+import obligo.model.Verdict;
 import obligo.testbed.conformance.ClosedJournal;
 import obligo.testbed.load.Scales;
+import obligo.testbed.oracle.Instance;
 import obligo.testbed.simulator.RecordedRun.LoggedVerdict;
 import obligo.transport.Address;
 import org.junit.jupiter.api.BeforeAll;
@@ -83,14 +89,13 @@ class StoredCheckpointsTest {
   @ParameterizedTest
   @ValueSource(strings = {"reason-0", "reason-1"})
   void aReasonDoesNotDenyAnEventThatTheOldCoreHadCounted(String name) {
-    List<Evidence> evidence = new ArrayList<>();
+    List<Audit.Logged> log = new ArrayList<>();
     Takeover takeover = atTheLastStopOf(named(name));
-    VirtualCluster cluster = resume(takeover, Budget.DEFAULT, evidence);
+    VirtualCluster cluster = resume(takeover, Budget.DEFAULT, log);
 
     sendEverything(takeover.run(), cluster);
 
-    assertThat(evidence)
-        .map(Evidence::reason)
+    assertThat(log).map(StoredCheckpointsTest::reasonOf)
         .singleElement()
         .asString()
         .startsWith("no ack from +");
@@ -99,15 +104,49 @@ class StoredCheckpointsTest {
   /** The other journal has dropped a match that only the lost checkpoint had counted. */
   @Test
   void anInstanceWhoseCheckpointIsLostIsUndecidedThoughItsTriggerIsSentAgain() {
-    List<Evidence> evidence = new ArrayList<>();
+    List<Audit.Logged> log = new ArrayList<>();
     Takeover takeover = atTheLastStopOf(named("reason-0"));
-    VirtualCluster cluster = resume(takeover, Budget.DEFAULT, evidence);
+    VirtualCluster cluster = resume(takeover, Budget.DEFAULT, log);
 
     cluster.loseDisk(0);
     cluster.lead(new Address(0, 1), Integer.MAX_VALUE);
     sendEverything(takeover.run(), cluster);
 
-    assertThat(evidence).map(Evidence::reason).singleElement().asString().contains("b has a gap");
+    assertThat(log).map(StoredCheckpointsTest::reasonOf).singleElement().asString().contains("b has a gap");
+  }
+
+  /** The change comes before any of them has been judged or has moved to the store. */
+  @ParameterizedTest
+  @ValueSource(strings = {"large-0", "turns-0", "turns-1", "postponed-0", "postponed-1", "late-2"})
+  void inheritedInstancesCanBeAbandoned(String name) {
+    List<Audit.Logged> log = new ArrayList<>();
+    Takeover takeover = atTheLastStopOf(named(name));
+    RecordedRun run = takeover.run();
+    VirtualCluster cluster = resume(takeover, Budget.DEFAULT, log);
+    Rulebook.Version base = takeover.rulebook().version(1);
+    var withoutRules = new RuleFile("rules.obl", run.rules().replaceAll("(?m)^rule .*", ""));
+    List<String> all = base.ruleSet().rules().stream().map(Rule::name).toList();
+    var change =
+        Amendment.of(base.ruleSet(), List.of(withoutRules), base.ruleSet().topology(), all);
+
+    for (int left = 100; cluster.control().rulebook().version() == 1 && left > 0; left--) {
+      cluster.amend(cluster.proposal(base, change), _ -> {});
+      cluster.runFor(100);
+    }
+    for (int node = 0; node < run.trace().size(); node++) {
+      long next = cluster.journal(node).position().epoch();
+      cluster.save(node, new Batch(next, 0, List.of(), Batch.End.SEAL, next + 99, false, false));
+    }
+    cluster.runFor(10_000);
+
+    assertThat(log.stream().map(Audit.Logged::instance).distinct().count())
+        .isEqualTo(log.size())
+        .isEqualTo(run.verdicts().size() - takeover.stop().logged());
+    // Some had their matches before the stop, but had yet to get their turn.
+    assertThat(log)
+        .filteredOn(each -> each.verdict() != Verdict.MET)
+        .isNotEmpty()
+        .allMatch(each -> reasonOf(each).contains("an operator abandoned"));
   }
 
   /** Twice as many instances would not have fitted in the checkpoint of such a heap. */
@@ -182,7 +221,7 @@ class StoredCheckpointsTest {
         Optional.of(stored.checkpoint()).filter(bytes -> bytes.length > 0));
   }
 
-  private static VirtualCluster resume(Takeover takeover, Budget given, List<Evidence> evidence) {
+  private static VirtualCluster resume(Takeover takeover, Budget given, List<Audit.Logged> log) {
     RecordedRun run = takeover.run();
     var cluster =
         new VirtualCluster(
@@ -195,7 +234,8 @@ class StoredCheckpointsTest {
                 return given;
               }
             },
-            (_, _, _, _, _, shown) -> Optional.ofNullable(shown).ifPresent(evidence::add));
+            (rule, node, epoch, index, verdict, evidence) ->
+ log.add(new Audit.Logged(new Instance(rule, node, epoch, index), verdict, evidence, 0)));
     if (!run.replicated()) {
       cluster.useLocalJournals();
     }
@@ -210,6 +250,10 @@ class StoredCheckpointsTest {
       }
     }
     cluster.runFor(5_000);
+  }
+
+  private static String reasonOf(Audit.Logged logged) {
+    return Optional.ofNullable(logged.evidence()).map(Evidence::reason).orElse("");
   }
 
   private RecordedRun named(String name) {
