@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import obligo.backtest.VirtualCluster;
 import obligo.cli.traffic.Sites;
@@ -16,12 +17,17 @@ import obligo.formats.EvidenceTexts;
 import obligo.language.Rulebook;
 import obligo.model.Batch;
 import obligo.model.EpochOffset;
+import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.model.Layout;
 import obligo.model.Verdict;
 import obligo.testbed.oracle.Dice;
 import obligo.testbed.oracle.Instance;
+import obligo.testbed.oracle.Knowledge;
+import obligo.testbed.oracle.Oracle;
+import obligo.testbed.oracle.Reign;
+import obligo.testbed.oracle.Trace;
 import obligo.testbed.simulator.RecordedRun.LoggedVerdict;
 import obligo.testbed.simulator.RecordedRun.SentBatch;
 import obligo.testbed.simulator.RecordedRun.Stop;
@@ -43,12 +49,7 @@ record Takeover(RecordedRun run, Stop stop) {
 
   /** Goes on to the end of the trace, with crashes, and says what went wrong first. */
   Optional<String> firstFailure() {
-    List<List<Batch>> rest = new ArrayList<>();
-    for (List<SentBatch> own : run.trace()) {
-      // A ledger that has closed sends its close again.
-      int sent = Math.min(stop.journals().get(rest.size()).batches(), own.size() - 1);
-      rest.add(own.stream().skip(sent).map(batch -> batch.movedBy(EpochOffset.NONE)).toList());
-    }
+    List<List<Batch>> rest = batchesFrom(node -> stop.journals().get(node).batches());
     return new Run(run.firstRules(), rest, trouble(), run.offset())
         .startingWith(this::resume).run((log, _, _) -> check(log)).violations().stream()
             .findFirst()
@@ -121,7 +122,7 @@ record Takeover(RecordedRun run, Stop stop) {
       Evidence evidence = logged.evidence();
       if (right == null) {
         return List.of(new Violation(Invariant.EXACTLY_ONE_VERDICT, logged + " was not due"));
-      } else if (right != logged.verdict()) {
+      } else if (right != logged.verdict() && !isDecidedOnlyAfterItsRuleEnded(logged)) {
         return List.of(new Violation(Invariant.VERDICTS_ARE_RIGHT, logged + " is " + right));
       } else if (evidence != null
           && evidence.trigger() != null
@@ -132,6 +133,31 @@ record Takeover(RecordedRun run, Stop stop) {
     return awaited.keySet().stream()
         .map(lost -> new Violation(Invariant.NOTHING_SAVED_IS_DROPPED, lost + " has no verdict"))
         .toList();
+  }
+
+  /** Such an instance may have its verdict or be undecided, as in an {@link Audit}. */
+  private boolean isDecidedOnlyAfterItsRuleEnded(Audit.Logged logged) {
+    Rulebook book = rulebook();
+    Rulebook.Version version = book.inForceAt(logged.instance().epoch());
+    long lastChance = new Reign(book, version).lastChance(logged.instance());
+    if (lastChance == Epochs.FOREVER) {
+      return false;
+    }
+    var trace = new Trace(batchesFrom(_ -> 0));
+    Oracle.Ruling right =
+        new Oracle(version.ruleSet(), trace, Knowledge.BY_EPOCH).rule(logged.instance());
+    return right.knownAt() > lastChance
+        && (logged.verdict() == Verdict.UNDECIDED || logged.verdict() == right.verdict());
+  }
+
+  /** Each node's, from the given one on. A ledger that has closed sends its close again. */
+  private List<List<Batch>> batchesFrom(IntUnaryOperator firstOfNode) {
+    List<List<Batch>> rest = new ArrayList<>();
+    for (List<SentBatch> own : run.trace()) {
+      int first = Math.min(firstOfNode.applyAsInt(rest.size()), own.size() - 1);
+      rest.add(own.stream().skip(first).map(batch -> batch.movedBy(EpochOffset.NONE)).toList());
+    }
+    return rest;
   }
 
   Event triggerOf(Instance instance) {
