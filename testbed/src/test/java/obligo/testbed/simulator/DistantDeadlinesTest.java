@@ -5,12 +5,13 @@ import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import obligo.backtest.Budget;
 import obligo.engine.heap.HeapShare;
 import obligo.model.Batch;
 import obligo.model.Verdict;
+import obligo.backtest.Budget;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +57,16 @@ class DistantDeadlinesTest {
     cluster.idle(5, A, B);
 
     assertThat(cluster.verdictsOf("long")).containsExactly(Verdict.MET, Verdict.MET);
+  }
+
+  @Test
+  void soAreThoseInBetween() {
+    SmallCluster cluster = overfilled("eventually[0,864000] ack(k == r.k) at b");
+
+    cluster.seal(B, events(ACK, 1, _ -> RATE * EPOCHS / 2));
+    cluster.idle(5, A, B);
+
+    assertThat(cluster.verdictsOf("long")).containsExactly(Verdict.MET);
   }
 
   @Test
@@ -147,6 +158,11 @@ class DistantDeadlinesTest {
     assertThatNeighboursFindRoomInTheLog(14, 1);
   }
 
+  @Test
+  void andForManySuchNeighbours() {
+    assertThatNeighboursFindRoomInTheLog(40, 39);
+  }
+
   private static void assertThatNeighboursFindRoomInTheLog(int nodes, int busyNeighbours) {
     var cluster =
         new SmallCluster(
@@ -173,6 +189,31 @@ class DistantDeadlinesTest {
     assertThat(cluster.verdictsOf("prompt").size())
         .as("the neighbours' verdicts")
         .isEqualTo(busyNeighbours * 30 * RATE);
+  }
+
+  @Test
+  void aRuleWithFewInstancesAndADeadlineOfFiveMinutesIsOnTimeBesideThem() {
+    var cluster =
+        new SmallCluster(
+            List.of("a", "b"),
+            """
+            rule long on r: req at a expect eventually[0,864000] ack(k == r.k) at b
+            rule small on s: ack at a expect eventually[0,3000] req(k == s.k) at b
+            """,
+            SMALL);
+    int age = 100;
+    for (int epoch = 0; epoch < 3 * EPOCHS; epoch++) {
+      long key = epoch;
+      var triggers = new ArrayList<>(events(REQ, epoch < EPOCHS ? RATE : 0, i -> RATE * key + i));
+      triggers.addAll(events(ACK, epoch % 2, _ -> key));
+      assertThat(cluster.offer(A, triggers)).isTrue();
+      cluster.seal(B, events(REQ, epoch % 2, _ -> key - age));
+      cluster.tick();
+
+      assertThat(cluster.verdictsOf("small").size()).isGreaterThanOrEqualTo((epoch - age - 3) / 2);
+    }
+    assertThat(cluster.verdictsOf("small")).containsOnly(Verdict.MET);
+    assertThat(cluster.monitor(A).status().costly()).doesNotContainKey("small");
   }
 
   /** No batch is refused meanwhile, and the other rule is on time. */
