@@ -49,6 +49,35 @@ Should a rule ever ask for a trimmed epoch, `JournalReader` answers with a gap, 
 
 `OldNumberingTest` pins the order of operands and the equality of atoms.
 
+## More stops than are kept
+
+804 further stops, from 270 runs of the seeds from 1,000 on, gave every verdict. Three first seemed wrong: the old core had logged `met`, and the new one `undecided`, since the rule had ended.
+The oracle showed that only epochs after that end decide them. The audit of a simulation allows either verdict there, and now so does this test.
+
+## On real processes
+
+A script ran each release with three nodes on three or five machines, on loopback and four busy cores. It opened 3,000 holds under three rules, of a day and of no deadline, met some, and ran on until epoch 1,500 with a retention of 100.
+Then it killed everything and started this build. It killed everything three more times, 2 to 9 s after the first start and within 2 s of the first acknowledgement after the others, and later one machine. It checked all verdicts, and an old cursor.
+
+| release | what went on | outcome |
+| --- | --- | --- |
+| `647c8a0b` | folders, with replicated journals and with local ones | 10,896 verdicts each, all right |
+| `e2d2d397` | a folder, and a backup | the same |
+| `2ac8620d` | a folder, and a backup of local journals | the same |
+| `e2d2d397` | a site was lost and recorded before the upgrade | 10,596, all right. The lost node's own open instances were `undecided`, and 300 with no deadline still wait for it |
+| `2ac8620d` | a site was lost just after the first acknowledgement of this build | the same |
+| `647c8a0b` | the same | **`lose-site` is refused**, since that release had put a partition's majority there ([W52](bugs/w52-a-lost-site.md)) |
+| all three | 16,001 old verdicts, a changed rule, and open instances and a state whose epochs were trimmed | 4,020 new verdicts each, all right |
+
+If a site does not come back from the stop that an upgrade needs, nothing is led until an operator runs `replace --give-up`, as after any cold start. Our first script expected otherwise.
+
+With three million holds of a day at one node, of which 2,940,000 were open, everything was killed twice during the takeover:
+
+| release | what went on | outcome |
+| --- | --- | --- |
+| `2ac8620d` | a folder, with default heaps. 1,895,649 holds were waiting for their turn | 3,003,996 verdicts, all right. A short rule was up to 26 epochs behind for the first 35, and then at most 1 |
+BIG
+
 ## Wrong guesses
 
 - Every run with local journals first hung. The new monitors drew the nonces of the recorded ones, in the same term, and were denied their leases. Real processes draw theirs at random.

@@ -49,6 +49,8 @@ Keeping the old digest was rejected, since it needs a setting that says on which
 
 ## Left to do
 
+The cases under 2 have [since been run](samples-of-the-old-core.md), but for an upgrade of 400 nodes and the abandoned instance.
+
 1. **Limits of the new core that old clusters will meet.** An instance that the store does not take, or any with `journal: local`, holds back all journals while it is open. The old core let them go.
    Old instances are all decoded into the heap at once, and with `journal: local` again at every start, because that checkpoint stays in the log.
 2. **Not tested:** `explain` on an old checkpoint; a backup of an old cluster that is restored onto the new core; a stand-in for a lost node during the takeover; an upgrade at full size; a checkpoint with an older part of its states, unless a simulated run happened to have one.

@@ -33,6 +33,13 @@ A port goes through a whole simulated cluster where it can, so that it does not 
 
 The other reproductions that named the old core had their tests already. W2 and W19 are in `ReportedVerdictsTest`, P4 in `ReportedCostsTest`, H66 in `DayLongHoldsTest`, and H110 in `InheritanceTest.aLookBackDoesNotProlong…`.
 
+## What the ports found
+
+- `DistantDeadlinesTest.aRuleWithFewInstances…` had passed on the old core, and was late until a shortage stored instances at once. Two known bugs of the old core, H65 and a case of H66, went with the same change.
+- `WeighedMonitorsTest.epochsThatWait…` had passed on the old core, and [still fails](bugs/limits-that-only-the-journal-had.md#memory-and-work-with-no-bound-on-the-new-core). To charge a parked epoch 416 bytes in place of 128 changed nothing.
+- A settler makes one scan at a time. With no room at all for its index, a question about the last five epochs waited for a scan of 2,000. With 1 MiB it does not, and the test has that.
+- No wrong verdict.
+
 ## That `status` names a costly rule
 
 In five of the six cases the rule is no longer late, and to name it would have an operator abandon a sound rule.

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import obligo.backtest.Budget;
 import obligo.backtest.Capacity;
+import obligo.engine.heap.HeapShare;
+import obligo.golden.KnownBug;
 import obligo.model.Event;
 import obligo.testbed.load.Scales;
 import obligo.testbed.oracle.Dice;
@@ -61,6 +63,48 @@ class WeighedMonitorsTest {
       }
     }
     return most;
+  }
+
+  @Test
+  @KnownBug(value = "no bound", fails = "the owner's bytes")
+  void epochsThatWaitForAnAbsentNodeStayWithinTheirShare() {
+    long heap = HEAP / 4;
+    String rule = "rule r on r: req at a expect eventually[0,5] ack(k == r.k) at s";
+    var cluster = new SmallCluster(NODES, rule, Budget.DEFAULT);
+    cluster.failOver(0, Budget.forHeap(heap));
+    cluster.idle(20, 0, 1, 2);
+    long empty = weigh(cluster, 0);
+
+    for (int epoch = 0; epoch < 15_000; epoch++) {
+      long key = epoch;
+      cluster.seal(0, events(REQ, 1, _ -> key));
+      cluster.virtual.runFor(epoch < 200 ? Ledger.EPOCH_MS : 1);
+    }
+    cluster.virtual.runFor(5_000);
+
+    assertThat(weigh(cluster, 0) - empty).as("the owner's bytes").isLessThan(heap / 100 * 35);
+  }
+
+  /** Every second epoch waits for a req. */
+  @Test
+  @KnownBug(value = "no bound", fails = "the owner's bytes")
+  void soDoesAnInstanceWithNestedLongWindows() {
+    long heap = 256 << 10;
+    String rule =
+        """
+        rule r on r: req at a
+          expect always[0,90000] (ack at a implies eventually[0,90000] req(k == 7) at a)
+        """;
+    var cluster = new SmallCluster(List.of("a"), rule, Budget.forHeap(heap));
+    long empty = weigh(cluster, 0);
+
+    cluster.seal(0, events(REQ, 1, _ -> 1));
+    for (int epoch = 0; epoch < 24_000; epoch++) {
+      cluster.seal(0, events(ACK, epoch % 2, _ -> 0));
+    }
+    cluster.idle(30);
+
+    assertThat(weigh(cluster, 0) - empty).as("the owner's bytes").isLessThan(2 * HeapShare.INSTANCES.of(heap));
   }
 
   /** Its other events make a successor slow to open its epochs, so fewer share an obligation. */
