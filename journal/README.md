@@ -56,6 +56,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Where the new core stands at the gate](the-gate.md)
 - [Making the new core the default, and deleting the old one](the-switch.md)
 - [Taking over a cluster of the old core](taking-over-a-cluster-of-the-old-core.md)
+- [Samples of the old core](samples-of-the-old-core.md)
 - [The new core on real processes](new-core-on-real-processes.md)
 - [The live path, and rules that are late alone](the-live-path.md)
 - [A flat owner, and bundles](a-flat-owner.md)
@@ -146,6 +147,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Checking and timing every verdict of any workload](checking-any-folder.md)
 - [A harder simulator, and the new core's guards](guards-of-the-new-core.md)
 - [The old core's tests on the new core](old-tests-on-the-new-core.md)
+- [The tests that went with the old core](tests-that-went-with-the-old-core.md)
 - [A fault check that can fail](a-fault-check-that-can-fail.md)
 - [Checking grants, sites and the store from outside](checking-grants-sites-and-the-store.md)
 - [A test waited for a refusal that the documents rule out](a-test-let-a-ledger-fall-silent.md)

@@ -76,7 +76,6 @@ With three million holds of a day at one node, of which 2,940,000 were open, eve
 | release | what went on | outcome |
 | --- | --- | --- |
 | `2ac8620d` | a folder, with default heaps. 1,895,649 holds were waiting for their turn | 3,003,996 verdicts, all right. A short rule was up to 26 epochs behind for the first 35, and then at most 1 |
-BIG
 
 ## Wrong guesses
 

@@ -95,7 +95,8 @@ class StoredCheckpointsTest {
 
     sendEverything(takeover.run(), cluster);
 
-    assertThat(log).map(StoredCheckpointsTest::reasonOf)
+    assertThat(log)
+        .map(StoredCheckpointsTest::reasonOf)
         .singleElement()
         .asString()
         .startsWith("no ack from +");
@@ -112,7 +113,11 @@ class StoredCheckpointsTest {
     cluster.lead(new Address(0, 1), Integer.MAX_VALUE);
     sendEverything(takeover.run(), cluster);
 
-    assertThat(log).map(StoredCheckpointsTest::reasonOf).singleElement().asString().contains("b has a gap");
+    assertThat(log)
+        .map(StoredCheckpointsTest::reasonOf)
+        .singleElement()
+        .asString()
+        .contains("b has a gap");
   }
 
   /** The change comes before any of them has been judged or has moved to the store. */
@@ -235,7 +240,9 @@ class StoredCheckpointsTest {
               }
             },
             (rule, node, epoch, index, verdict, evidence) ->
- log.add(new Audit.Logged(new Instance(rule, node, epoch, index), verdict, evidence, 0)));
+                log.add(
+                    new Audit.Logged(
+                        new Instance(rule, node, epoch, index), verdict, evidence, 0)));
     if (!run.replicated()) {
       cluster.useLocalJournals();
     }

@@ -104,7 +104,9 @@ class WeighedMonitorsTest {
     }
     cluster.idle(30);
 
-    assertThat(weigh(cluster, 0) - empty).as("the owner's bytes").isLessThan(2 * HeapShare.INSTANCES.of(heap));
+    assertThat(weigh(cluster, 0) - empty)
+        .as("the owner's bytes")
+        .isLessThan(2 * HeapShare.INSTANCES.of(heap));
   }
 
   /** Its other events make a successor slow to open its epochs, so fewer share an obligation. */
