@@ -14,8 +14,12 @@ The new core stores its instances instead of refusing them. No process died in e
 
 To pass, the store must become faster, or the node must refuse events that it has room for.
 
-`StoreLimitsTest.instancesThatComeFasterThanTheyAgeDelayNoOtherRule` has the second half at a 32nd of its size, and is expected to fail. There the time to store them is not the main cause.
+`StoreLimitsTest.instancesThatComeFasterThanTheyAgeDelayNoOtherRule` has the second half at a 32nd of its size, and was expected to fail. There the time to store them is not the main cause.
 The node stops at 150,000 instances, since those that wait fill their room, and then idles until they are old enough for the store. With an age of 3 epochs in place of 100, the test passes.
+
+**Since then** a node stores at an age of 3 epochs, and commits at once, while it is short of room. That holds as soon as one lasting instance has to wait, or a peer hands a lasting batch back, or the log is short.
+That test passes. The first try lowered only the age, and failed by one verdict, since each commit still waited for its second. The reproduction at full size was not run again.
+Storing 6,000 steps at once then took 5.1 MB beside a room of 1 MiB, so their early questions are now bounded by that room.
 
 ## The loaded seed 782291690220
 

@@ -95,3 +95,5 @@ So this is the way to a cure. But the prototype was not safe to keep:
 
 **A peer that they filled made all their node's rules 7 s late.** `RoomAtPeers` began only once the peer had been full for 2 s, and then shrank the turns by an eighth every 2 s. Now it begins when the peer says that it is tight, turns that no longer fit are cut short,
 and their obligations are cancelled at once. `theOtherRulesKeepUpThoughAPeerIsFilled` failed before this. On real processes, 1.8 million sales that are never refunded then caused no refusal in 180 s, and the other rules were at most 1.1 s late.
+
+**Since lasting instances are stored at once in a shortage,** the two cases of `PostponementTest` above pass, because their instances are stored before any is postponed. One epoch with too many can still be postponed, as `SlicedEpochTest` shows.

@@ -2,6 +2,8 @@
 
 These notes describe commit `718aee42`. The [manual](../../README.md#the-manual) describes the present.
 
+[A later entry](../the-cost-of-a-long-deadline.md) changes the shares of a group, when news is sent, and the keys of rows.
+
 A card hold can stay open for 30 days. The new core keeps such instances as rows of a **state store**, and lets the journals drop their epochs.
 Only a match or a deadline touches a row. This is the package `engine.durable`, over the tables of `engine.store`.
 
