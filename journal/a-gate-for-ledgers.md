@@ -11,7 +11,7 @@ But room is freed by later epochs, perhaps the refused ledger's own. So a refusa
 
 | the instances that have no room | their ledger |
 | --- | --- |
-| have windows of over 600 epochs | is not refused. The store takes them |
+| have windows of 600 epochs or more | is not refused. The store takes them |
 | wait because their rule takes too long to judge | is not refused. That rule is late alone |
 | wait behind others that await a node which does not go on | is not refused. They are parked, and then stored |
 | otherwise, while nobody awaits this node | is refused until there is room |
@@ -34,3 +34,4 @@ So the gate needs proof that a pause will help. Twice a second, an owner with an
 ## Tests that changed
 
 Two tests of the old core filled a node with deadlines of a day, for which no ledger is refused any more. `BackpressureTest.aFullNodeTakesTheEventsThatEndItsInstancesAtOnce` and `SmallHeapTest.aFullNodeSaysHowToAbandonARuleAndThatMakesRoom` now use 500 and 590 epochs, and assert the same.
+`aLedgerThatNobodyWaitsForStaysRefused` had a window of 600 epochs, the shortest that the store takes. Since the store takes those at once in a shortage, that ledger needs no refusal. The test now has 599, and its neighbour checks that 600 is let in.

@@ -54,6 +54,8 @@ Our first mend let lasting instances wait behind parked ones for all that time. 
 **Where lasting instances are that common, a backlog still goes through the store,** and gains only from the other changes. To mend that, the store would have to take epochs out of order.
 Up to 1,024 parked instances also go to the store as before, since they come back in one step.
 
+Parked instances had no bound while the store was slower than their ledger. 15,000 epochs of one instance each, sent in 15 s, took all of a heap of 8 MiB. They now count with held ones towards the bound at which no epoch is declared, and take 3.6 MB. The old core took under 2.9.
+
 **A stale page could give a wrong verdict,** if a new rule needs events that were not filed, or if a state's past has left the heap. Pages are dropped in both cases, and `ScannedPastTest` fails without either guard.
 
 **Pages could exceed the index's share by a fifth.** They now take what the index leaves free, and a full index gives them up to a fifth as they grow. So what a settler is asked about is bounded by bytes alone. The index still drops epochs that no rule should need, which keeps `AbsenceTest` true.

@@ -1,6 +1,6 @@
 # P56: a few verdicts of the new core were late among healthy nodes
 
-**Still open.** Under the new core, a few verdicts miss five epochs though all nodes are healthy: by 4 ms in the first epoch of a large cluster, and by up to three epochs with `journal: sites` on slow disks. `HubLimitsTest.withNoPatienceVerdictsAreOnTimeThoughCommitsAreSlow` shows the cause of the second, and is expected to fail on the new core. No small test shows the first.
+**Still open, in part.** A few verdicts miss five epochs though all nodes are healthy: by 4 ms in the first epoch of a large cluster, and on disks that are slow only now and then. No small test shows either. A journal that is always slow now [waits less](#slow-saves).
 
 No verdict was wrong in any of these runs.
 
@@ -37,4 +37,20 @@ To give epoch 0 a turn of its own left one verdict of `ads` at 502 ms, and cost 
 ## What is left
 
 The seven verdicts of `ads` are late, and in a later run so was one of epoch 0 on `parcels`, at 501 ms. So is the fault check's `site-cut-spanning`: in a second run 127 verdicts were, and the median was 375 ms with no fault.
-Every wait for company counts from the journal's commit, however long that took, and the new core ignores `patience_percent`. So with `journal: sites` a commit that takes about 110 ms longer than usual makes verdicts late.
+That run was not repeated after the change below.
+
+## Slow saves
+
+Every wait for company counted from the journal's commit, however long that took. So with `journal: sites` a commit that took about 110 ms longer than usual made verdicts late. The old core had a setting for that, `patience_percent`.
+
+A monitor cannot know when an epoch ended, since epochs need not be times. But it can know how long its journal takes. To shorten only the record's wait by that would gain about 25 ms, by our reckoning: the long wait is that of an even epoch for the next one's turn.
+So once eight saves running have each taken 70 ms or more, a node has a turn after every epoch, and its records wait an epoch less. `SaveTimes` decides that.
+
+| simulated, with haste forced at every node | slowest verdict, ms | bytes an event | packets |
+| --- | --- | --- | --- |
+| Meridian, 24 nodes and 60,000 events a second | 393 to 268 | 4.10 to 5.63 | 1.8 times |
+| `random` 9103, 24 nodes and 24,000 | 407 to 320 | 16.2 to 27.1 | 2.7 times |
+
+That is dear, and would make an overload worse. So one quick save in eight ends it, and so do saves that all take over 300 ms. No run on real processes has had such disks.
+
+`HubLimitsTest.verdictsAreOnTimeThoughCommitsAreSlow` used to set `patience_percent` to 0. It now tells its monitors of slow saves, and keeps its workload and its limit.

@@ -66,6 +66,7 @@ public final class NodeMonitor implements Monitor {
   private final Transport transport;
   private final JournalRelease release;
   private final RecordTimer records = new RecordTimer();
+  private final SaveTimes saves = new SaveTimes();
   private final Durability durability;
   private @Nullable DurablePath durable;
   private @Nullable EventOwner owner;
@@ -133,6 +134,8 @@ public final class NodeMonitor implements Monitor {
   @Override
   public long step(long timeMs) {
     nowMs = timeMs;
+    sessions.setHasty(saves.callForHaste());
+    records.setHasty(saves.callForHaste());
     sessions.deliver(nowMs);
     Producers.requireStanding(producer);
     // The log fences only in reply to records, which an idle node does not write.
@@ -311,6 +314,11 @@ public final class NodeMonitor implements Monitor {
         ? Producers.RECOVERING
         : Producers.status(
             producer, owner.waits(), release.need(), /* knowsAllInstances= */ true, nowMs);
+  }
+
+  /** Notes how long its journal took to save a batch. Any thread may call this. */
+  public void noteSave(long tookMs) {
+    saves.note(tookMs);
   }
 
   /** The watcher is told at each step, once this monitor has its lease. */

@@ -17,6 +17,12 @@ final class RecordTimer {
   private long next;
   private long savedAtMs;
   private long dueMs = NEVER;
+  private int ageMs = AGE_MS;
+
+  /** See {@link SaveTimes}. An epoch then has its turn at once. */
+  void setHasty(boolean isHasty) {
+    ageMs = isHasty ? AGE_MS - EPOCH_MS : AGE_MS;
+  }
 
   /** Notes the first epoch that the journal lacks, and returns the first that is new, if any. */
   long follow(long nextEpoch, long nowMs) {
@@ -37,8 +43,8 @@ final class RecordTimer {
    */
   void noteNews(long oldest, long nowMs) {
     if (oldest != NEVER || dueMs == NEVER) {
-      boolean isYoung = oldest < next && oldest >= next - 1 - AGE_MS / EPOCH_MS;
-      long oldAtMs = isYoung ? savedAtMs - (next - 1 - oldest) * EPOCH_MS + AGE_MS : nowMs;
+      boolean isYoung = oldest < next && oldest >= next - 1 - ageMs / EPOCH_MS;
+      long oldAtMs = isYoung ? savedAtMs - (next - 1 - oldest) * EPOCH_MS + ageMs : nowMs;
       dueMs = Math.min(dueMs, Math.max(oldAtMs, nowMs + LEAST_WAIT_MS));
     }
   }

@@ -205,7 +205,7 @@ public final class EventOwner {
 
   /** Whether so many instances wait to be opened that it declares no more. */
   public boolean isFull() {
-    return paths.held.partOfTheRoom() > MOST_HELD;
+    return paths.partThatWaits() > MOST_HELD;
   }
 
   /** As of the last review, which is under a second old. */

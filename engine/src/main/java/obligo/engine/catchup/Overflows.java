@@ -13,6 +13,7 @@ import obligo.engine.owner.InstanceHolder;
 import obligo.engine.owner.SlowLanes.Rule;
 import obligo.engine.owner.Waits;
 import obligo.engine.rules.Plans;
+import obligo.engine.rules.RecentPast;
 import obligo.language.Trigger;
 import obligo.planner.RulePlan;
 import obligo.protocol.Answers;
@@ -24,7 +25,7 @@ import obligo.protocol.Peers;
  */
 final class Overflows {
   /** A ledger is never paused for longer windows than this. The store takes their instances. */
-  private static final int LONGEST_NEAR_WINDOW = 600;
+  private static final int LONGEST_NEAR_WINDOW = 2 * RecentPast.STORED_AGE_EPOCHS - 1;
 
   /** Nodes must go on by so many while this one is paused. That is a little less than usual. */
   private static final int EPOCHS_A_REVIEW = 4;

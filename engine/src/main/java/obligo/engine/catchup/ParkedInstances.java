@@ -30,7 +30,9 @@ import org.jspecify.annotations.Nullable;
  * epoch that it reads. Meanwhile an absent node is asked one question for all of them.
  */
 final class ParkedInstances {
-  private static final int EPOCH_BYTES = 128;
+  /** Here and in the pending set. */
+  private static final int EPOCH_BYTES = 512;
+
   private static final int INSTANCE_BYTES = 2 * Integer.BYTES;
 
   /** The parked instances of one epoch, as pairs of an entry and a rule. */

@@ -69,6 +69,7 @@ final class Paths {
   private boolean isUnhurried;
   private boolean isShort;
   private boolean keepsParked;
+  private double parkedPart;
   private Overflow overflow = Overflow.NONE;
   private long endlessCountedMs = Long.MIN_VALUE;
   private long endless;
@@ -130,6 +131,7 @@ final class Paths {
       jobs.review(absentBefore, parked);
       parkedAtMs = parked.firstEpoch() < Epochs.FOREVER ? nowMs : parkedAtMs;
       parked.handOver(durable, plans);
+      parkedPart = room.partTakenBy(parked.bytes());
       keepsParked = shouldKeepParked(nextEpoch);
       durable.noteParked(parked.firstEpoch(), keepsParked);
       endTurns();
@@ -160,7 +162,7 @@ final class Paths {
         && !isShort
         && held.isEmpty()
         && !room.isHalfFull()
-        && room.partTakenBy(parked.bytes()) <= MOST_PARKED
+        && parkedPart <= MOST_PARKED
         && ((keepsParked && jobs.hasSeenAReturn()) || !areFew(parked.size()));
   }
 
@@ -187,6 +189,11 @@ final class Paths {
         .filter(rule -> rules.test(planOf(rule)))
         .mapToLong(counts::getLong)
         .sum();
+  }
+
+  /** The heap that held and parked instances take, as a part of the room for open ones. */
+  double partThatWaits() {
+    return held.partOfTheRoom() + parkedPart;
   }
 
   Overflow overflow() {

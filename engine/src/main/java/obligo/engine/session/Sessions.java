@@ -221,6 +221,11 @@ public final class Sessions implements Peers {
     transport.sendBy(hub, nowMs);
   }
 
+  /** While it is hasty, this node has a turn in every epoch, for up to twice the packets. */
+  public void setHasty(boolean isHasty) {
+    turns.setHasty(isHasty);
+  }
+
   /** Notes that this node has dealt with all epochs before one, which may give it its turn. */
   public void reach(long epoch) {
     turns.reach(epoch, nowMs, node -> transport.sendBy(node, nowMs));

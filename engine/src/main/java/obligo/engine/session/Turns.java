@@ -31,6 +31,7 @@ final class Turns {
 
   private long turn;
   private long reached;
+  private boolean isHasty;
 
   /** When the wait for the odd epoch ends, if the last was even. Nothing waits for it twice. */
   private long turnByMs = NEVER;
@@ -40,6 +41,11 @@ final class Turns {
     this.layout = layout;
     dueMs = new long[layout.partitions()];
     Arrays.fill(dueMs, NEVER);
+  }
+
+  /** A hasty node has a turn with everybody after each epoch. */
+  void setHasty(boolean hasty) {
+    isHasty = hasty;
   }
 
   void sendBy(int hub, long timeMs) {
@@ -63,7 +69,7 @@ final class Turns {
 
   /** The last epoch of the last turn. Hubs are waiting for anything that is told of it later. */
   long lastEpoch() {
-    return 2 * turn - 1;
+    return isHasty && !areOver() ? reached - 1 : 2 * turn - 1;
   }
 
   /**
@@ -71,7 +77,8 @@ final class Turns {
    * each other node whose frames are to leave now.
    */
   void reach(long epoch, long nowMs, IntConsumer nodes) {
-    for (long next = Math.max(reached + 1, epoch - 1); next <= epoch; next++) {
+    boolean isExtraTurn = isHasty && epoch > reached;
+    for (long next = isExtraTurn ? epoch - 1 : Math.max(reached + 1, epoch - 1); next <= epoch; next++) {
       BitSet due = nodesDue[(int) (next % 2)];
       due.stream().forEach(nodes);
       due.clear();
@@ -80,7 +87,7 @@ final class Turns {
       reached = epoch;
       turnByMs = epoch % 2 == 0 ? NEVER : nowMs + LONGEST_WAIT_MS;
     }
-    if (epoch / 2 > turn) {
+    if (epoch / 2 > turn || isExtraTurn) {
       turn = epoch / 2;
       Arrays.setAll(dueMs, each -> dueMs[each] == NEVER ? NEVER : nowMs);
     }

@@ -553,6 +553,7 @@ public final class JournalReplica extends Replica {
 
   /** Leaves out what is only acknowledged again. */
   synchronized void count(List<Batch> saved, Position next, long arrivedMs) {
+    core.noteSave((source.isPresent() ? clock.nowMs() : System.currentTimeMillis()) - arrivedMs);
     for (Batch batch : saved) {
       if (batch.next().isAfter(counted)) {
         batches++;

@@ -101,6 +101,11 @@ final class NodeMonitors {
         HOW_TO_ABANDON);
   }
 
+  /** See {@link NodeMonitor#noteSave}. */
+  void noteSave(long tookMs) {
+    running().ifPresent(monitor -> monitor.noteSave(tookMs));
+  }
+
   /** What is open, once it has recovered. For the monitor's own thread. */
   Optional<PendingInstances> pending() {
     return running().flatMap(NodeMonitor::pending);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import obligo.backtest.Budget;
+import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.testbed.load.Scales;
@@ -53,7 +54,7 @@ class BackpressureTest {
 
   @Test
   void aLedgerThatNobodyWaitsForStaysRefused() {
-    SmallCluster cluster = start("at a expect always[0,600] not ack(k == r.k) at b");
+    SmallCluster cluster = start("at a expect always[0,599] not ack(k == r.k) at b");
 
     insist(cluster, 500, A, B);
 
@@ -61,9 +62,10 @@ class BackpressureTest {
     assertThat(cluster.nextEpoch(B)).isEqualTo(500);
   }
 
-  @Test
-  void instancesWithADeadlineOfADayDoNotStopTheirLedger() {
-    SmallCluster cluster = start("at a expect always[0,864000] not ack(k == r.k) at b");
+  @ParameterizedTest
+  @ValueSource(ints = {600, 864_000})
+  void instancesThatTheStoreTakesDoNotStopTheirLedger(int window) {
+    SmallCluster cluster = start("at a expect always[0,%d] not ack(k == r.k) at b".formatted(window));
 
     insist(cluster, 200, A, B);
 
@@ -93,6 +95,27 @@ class BackpressureTest {
     insist(cluster, 1_500, A);
 
     assertThat(cluster.nextEpoch(A)).isEqualTo(1_500);
+  }
+
+  /** They come far faster than the store takes them, so the later ones wait undeclared. */
+  @Test
+  void manyThinEpochsThatWaitForASilentLedgerFillNoHeap() {
+    long heap = 2 * HEAP_BYTES;
+    SmallCluster cluster = start("at a expect eventually[0,5] ack(k == r.k) at b");
+    cluster.failOver(A, Budget.forHeap(heap));
+    cluster.idle(20, A, B);
+    long empty = Scales.bytesReachedFrom(cluster.monitor(A));
+
+    for (int epoch = 0; epoch < 15_000; epoch++) {
+      cluster.seal(A, events(REQ, 1, _ -> cluster.nextEpoch(A)));
+      cluster.virtual.runFor(epoch < 200 ? Ledger.EPOCH_MS : 1);
+    }
+    cluster.virtual.runFor(5_000);
+    assertThat(Scales.bytesReachedFrom(cluster.monitor(A)) - empty).isLessThan(heap / 2);
+
+    cluster.virtual.save(B, new Batch(20, 0, List.of(), Batch.End.SEAL, 15_100, false, false));
+    cluster.idle(600, A);
+    assertThat(cluster.verdictsOf("long")).hasSize(15_000).containsOnly(Verdict.BROKEN);
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import obligo.backtest.Budget;
+import obligo.engine.NodeMonitor;
 import obligo.backtest.Capacity;
 import obligo.engine.Tuning;
 import obligo.golden.KnownBug;
@@ -165,15 +166,16 @@ class HubLimitsTest {
     assertThat(100L * most).as("bytes of verdicts at once").isLessThan(2 * HEAP);
   }
 
-  /**
-   * Saving, committing and serving take 300 of the 500 ms here, so the operator allows no waits.
-   */
+  /** Saving, committing and serving take 300 of the 500 ms here, which leaves no time to wait. */
   @Test
-  @KnownBug(value = "P56", fails = "verdicts within 200 ms")
-  void withNoPatienceVerdictsAreOnTimeThoughCommitsAreSlow() {
+  void verdictsAreOnTimeThoughCommitsAreSlow() {
     var cluster =
         new SmallCluster(
             GROUP, "rule r on r: req at n0 expect not ack(k == r.k) at others", Budget.DEFAULT, 2);
+    for (int node = 0; node < GROUP.size(); node++) {
+      var monitor = (NodeMonitor) cluster.monitor(node);
+      IntStream.range(0, 10).forEach(_ -> monitor.noteSave(100));
+    }
 
     for (int epoch = 0; epoch < 50; epoch++) {
       long first = 100L * epoch;
