@@ -94,10 +94,14 @@ final class HeldRules {
         });
   }
 
-  /** Whether instances wait here that the durable path would take. */
+  /**
+   * Whether instances wait here for room that the durable path would make. It would save no time
+   * for a costly rule, which would no longer be late alone there.
+   */
   boolean hasAnyFor(Handover durable, Plans plans) {
-    return queues.keySet().stream()
-        .anyMatch(rule -> durable.takesSoon(plans.version(rule.version()).rule(rule.number())));
+    return !queues.isEmpty()
+        && withoutRoom().keySet().stream()
+            .anyMatch(rule -> durable.takesSoon(plans.version(rule.version()).rule(rule.number())));
   }
 
   boolean isEmpty() {

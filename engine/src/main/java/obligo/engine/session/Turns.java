@@ -78,7 +78,9 @@ final class Turns {
    */
   void reach(long epoch, long nowMs, IntConsumer nodes) {
     boolean isExtraTurn = isHasty && epoch > reached;
-    for (long next = isExtraTurn ? epoch - 1 : Math.max(reached + 1, epoch - 1); next <= epoch; next++) {
+    for (long next = isExtraTurn ? epoch - 1 : Math.max(reached + 1, epoch - 1);
+        next <= epoch;
+        next++) {
       BitSet due = nodesDue[(int) (next % 2)];
       due.stream().forEach(nodes);
       due.clear();

@@ -65,7 +65,8 @@ class BackpressureTest {
   @ParameterizedTest
   @ValueSource(ints = {600, 864_000})
   void instancesThatTheStoreTakesDoNotStopTheirLedger(int window) {
-    SmallCluster cluster = start("at a expect always[0,%d] not ack(k == r.k) at b".formatted(window));
+    SmallCluster cluster =
+        start("at a expect always[0,%d] not ack(k == r.k) at b".formatted(window));
 
     insist(cluster, 200, A, B);
 
