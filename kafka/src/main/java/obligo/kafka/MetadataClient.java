@@ -80,7 +80,7 @@ final class MetadataClient implements AutoCloseable {
     long beganNanos = System.nanoTime();
     Set<Integer> asked = new HashSet<>();
     Set<Integer> fresh = new HashSet<>();
-    List<Node> wanted = wanted();
+    List<Node> wanted = wanted(fresh);
     Set<Integer> awaited = views.isEmpty() ? Set.of() : Leaders.of(views.values(), fresh).silent();
     while (true) {
       wanted.stream().filter(it -> !asked.contains(it.id())).forEach(it -> send(it, asked));
@@ -91,7 +91,7 @@ final class MetadataClient implements AutoCloseable {
       if (Thread.interrupted()) {
         throw new InterruptedException();
       }
-      wanted = hasNews ? wanted() : wanted;
+      wanted = hasNews ? wanted(fresh) : wanted;
       long waitedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beganNanos);
       if (!fresh.isEmpty() && (waitedMs > patienceMs || isOver(awaited, fresh, waitedMs))) {
         Leaders leaders = Leaders.of(views.values(), fresh);
@@ -118,8 +118,8 @@ final class MetadataClient implements AutoCloseable {
     return address == null || client.connectionFailed(address);
   }
 
-  /** The replicas, or all brokers until one knows of any. The views of others are dropped. */
-  private List<Node> wanted() {
+  /** The replicas, or all brokers until one knows of any. Earlier views of others are dropped. */
+  private List<Node> wanted(Set<Integer> fresh) {
     Set<Integer> replicas = new HashSet<>();
     views
         .values()
@@ -127,7 +127,7 @@ final class MetadataClient implements AutoCloseable {
     if (replicas.isEmpty()) {
       replicas.addAll(addresses.keySet());
     }
-    views.keySet().retainAll(replicas);
+    views.keySet().removeIf(it -> !replicas.contains(it) && !fresh.contains(it));
     List<Node> nodes = new ArrayList<>(seeds.values());
     addresses.values().stream().filter(it -> replicas.contains(it.id())).forEach(nodes::add);
     return nodes;

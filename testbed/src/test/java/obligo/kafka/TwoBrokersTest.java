@@ -19,6 +19,7 @@ import obligo.testbed.sources.Broker;
 import obligo.testbed.sources.Link;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -74,6 +75,21 @@ class TwoBrokersTest {
 
   @Test
   @Order(2)
+  void aBrokerWithNoReplicaMayBeTheFirstToAnswer() throws Exception {
+    for (int holder = 1; holder <= 2; holder++) {
+      String topic = "at-" + holder;
+      create(topic, holder);
+      for (int tries = 0; tries < 5; tries++) {
+        try (var brokers = new TrustedBrokers(clients(topic), List.of(topic))) {
+          await(() -> brokers.check() && !brokers.leaders().newest().partitions().isEmpty());
+          assertThat(brokers.leaders().current()).map(Node::id).containsExactly(holder);
+        }
+      }
+    }
+  }
+
+  @Test
+  @Order(3)
   void aDeposedLeadersOldEndIsNeitherIdlenessNorALoss() throws Exception {
     create("sales", 2, 1);
     write();
