@@ -6,7 +6,7 @@ Each kind of source inferred its seals in branches of `LiveSource`, which had 71
 
 ## One place decides
 
-`Sealer`, of about 50 lines, ends an epoch once the clock and the least watermark have passed it and no doubt is awaited. A `WriterPolicy` for each kind gives the watermarks. `SourceState` has the stored layout. `LiveSource` went to 430 lines, and no longer asks what kind it serves, but to word one error.
+`Sealer`, of about 50 lines, ends an epoch once the clock and the least watermark have passed it and no doubt is awaited. A `WriterPolicy` for each kind gives the watermarks. `SourceState` has the stored layout. `LiveSource` went to about 450 lines, and asks only whether it serves a topic, in two places.
 The module as a whole grew, since exact writers and doubts are new.
 
 | option | outcome |
