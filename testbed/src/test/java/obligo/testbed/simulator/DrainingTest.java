@@ -74,12 +74,14 @@ class DrainingTest {
     var cluster =
         new SmallCluster(List.of("a", "s"), RULE.replace("[0,864000]", ""), Budget.DEFAULT);
     cluster.failOver(A, Budget.forHeap(1 << 20));
+    cluster.delayStores(13_000);
     for (int epoch = 0; epoch < 120; epoch++) {
       long first = epoch * 500L;
       cluster.seal(A, SmallCluster.events(REQ, 500, i -> first + i));
       cluster.idle(1, S);
     }
     assertThat(cluster.monitor(A).postponesInstances()).isTrue();
+    cluster.delayStores(0);
 
     cluster.virtual.save(A, new Batch(120, 0, List.of(), Batch.End.SEAL, 1 << 30, false, false));
     cluster.seal(S, SmallCluster.events(ACK, 120, i -> 500 * i));

@@ -71,6 +71,7 @@ final class SmallCluster {
   private long hubAnsweredMs = -1;
   private int term;
   private boolean storesNothing;
+  private long storeDelayMs;
 
   SmallCluster(List<String> nodes, String rules, Budget budget) {
     this(nodes, rules, budget, 0);
@@ -100,6 +101,11 @@ final class SmallCluster {
           @Override
           public Budget budgetOf(Address seat) {
             return budgets.getOrDefault(seat.participant(), budget);
+          }
+
+          @Override
+          public long storeCommitMs() {
+            return Conditions.super.storeCommitMs() + storeDelayMs;
           }
 
           @Override
@@ -134,6 +140,11 @@ final class SmallCluster {
     return LongStream.range(0, count)
         .mapToObj(i -> new Event(type, new long[] {key.applyAsLong(i), 0}, Event.NO_TEXTS))
         .toList();
+  }
+
+  /** Each commit that a store begins from now on takes so much longer. */
+  void delayStores(long delayMs) {
+    storeDelayMs = delayMs;
   }
 
   /** No rule with a deadline counts as lasting for the monitors that start from now on. */

@@ -209,7 +209,10 @@ public final class DurableOwner {
         left -= due.size();
       }
     }
-    if (lastHeard != null && lastHeard.isBehind(epoch) && epoch < Epochs.FOREVER) {
+    if (lastHeard != null
+        && (lastHeard.isBehind(epoch)
+            || (hasNews() && lastHeard.heard().cursor().through().most() < epoch))
+        && epoch < Epochs.FOREVER) {
       wokenBefore.entrySet().stream()
           .filter(each -> each.getValue() >= COSTLY_ROWS)
           .forEach(each -> waits.addCostly(each.getKey(), each.getValue()));
