@@ -42,5 +42,20 @@ These were found afterwards, and mended. `DoubtsTest` has those of HTTP.
 | A shipper came back with an old post whose own hole was short or already sealed, so the rest of its backlog was late. To wait for every such return delays a writer's recovery by `retry`, as after a failover | 3 in 8,000 |
 | The leap after the source's own outage passed for the writer's usual pause, and hid the next hole | 1 in 7,000 |
 | By arrival, minutes of refusals left only `retry` for the backlog | 1 in 3,000 |
+| The gap of a long outage of the brokers began with it, though a producer that was already behind dropped older records (`DroppedRecordsTest`) | 3 in 20,000 |
 
 More failures were the simulator's own: a connector that reported idleness under `"wait"`, a shipper that sent `until` while it held posts, a process that was paused before its first tick, and a bound on a restore's gap that forgot a second failover. One run hung, because the source waits for a save before it reads the journal back.
+
+Four more of the seeds 10,001 to 30,000 failed because an excuse was narrower than the manual's assumption. Seeds 22139 and 28581 had an outage of the brokers while the whole cluster was down, and a hole under `max_outage`. In 24174 a process died for 0.4 s under a post. In 14123 a writer without ticks had pauses longer than its period. The excuses now follow what the node saw, and the writer's real pauses.
+
+## Builds that were broken on purpose
+
+| change | failures in the 300 seeds of the build |
+| --- | --- |
+| a number that is too far ahead is taken | 18 |
+| a record's time counts as `until` | 29 |
+| `gap=true` is ignored | 2 |
+| a refused post casts no doubt (W201) | 3 |
+| holes are not looked for (W202) | 3 |
+| ids of open epochs expire (W204) | 0. It took 2,000 seeds to fail 5 times in the old code |
+| a restore leaves exact writers no gap | 0. The simulated writers send all lost posts again, so they need none |

@@ -52,12 +52,19 @@ final class TopicWatch {
     BrokerTrouble trouble = offsets.trouble();
     long byMs = nowMs - post.watchedForMs();
     Optional<LostTimes.Span> gap = trouble.noteAnswer(post.brokers(), source, byMs);
-    gap.ifPresent(it -> live.doubts().addGap(it.fromMs(), it.untilMs()));
+    gap.ifPresent(it -> live.doubts().addGap(earliestDropMs(it, nowMs), it.untilMs()));
     if (!trouble.lasts() || gap.isPresent()) {
       outages.noteAnswers(
           trouble.lasts() ? trouble.sinceMs() : byMs, Math.min(post.answeredAfterMs(), nowMs));
     }
     update();
+  }
+
+  /** A producer that was behind when an outage began may drop what it had kept from before. */
+  private long earliestDropMs(LostTimes.Span outage, long nowMs) {
+    long keptMs = source.requireKafka().maxOutageMs() + source.timing().retryMs();
+    long reachedMs = live.frontiers().reachedByAll(nowMs) - source.timing().latenessMs();
+    return Math.clamp(reachedMs, outage.fromMs() - keptMs, outage.fromMs());
   }
 
   /** A post's parts have been looked through. */

@@ -122,6 +122,17 @@ class DroppedRecordsTest {
   }
 
   @Test
+  void anOutagesGapBeginsWhereAPartitionFellSilentBeforeIt() {
+    begin(TOPIC);
+    readUntil(100_000, 1000);
+    readUntil(120_000, 1_000_000);
+    failUntil(190_000, Trouble.UNWRITABLE);
+    writeTicks(130_000, 190_000);
+    readUntil(400_000, 1000);
+    assertGapFrom100sTo(190_000);
+  }
+
+  @Test
   void aBacklogWithNoHoleHasNoGapThoughItsReaderWasKeptFromTheBrokersForAWhile() {
     begin(TOPIC);
     readUntil(100_000, 1000);

@@ -33,6 +33,11 @@ final class SimulatedShipper extends SimulatedWriter {
   private final Deque<Chunk> waiting = new ArrayDeque<>();
   private int underWay;
   private long posts;
+  private long lastRecordMs;
+
+  /** Between two of its records. */
+  private long longestPauseMs;
+
   private long dropsUntilMs;
   private boolean dropsUnnoticed;
   private long lastHeldUpUnnoticedMs = Long.MIN_VALUE / 2;
@@ -55,6 +60,11 @@ final class SimulatedShipper extends SimulatedWriter {
 
   private void flush() {
     List<Sale> sales = sell(Math.max(200, time.nowMs() - disorderMs), habits.isSeldom ? 1 : 0);
+    if (habits.ticks || !sales.isEmpty()) {
+      longestPauseMs =
+          Math.max(longestPauseMs, lastRecordMs == 0 ? 0 : time.nowMs() - lastRecordMs);
+      lastRecordMs = time.nowMs();
+    }
     if (time.nowMs() < dropsUntilMs) {
       sales.forEach(sale -> sale.mayGoUnnoticed = dropsUnnoticed);
     } else {
@@ -92,6 +102,7 @@ final class SimulatedShipper extends SimulatedWriter {
 
   private void deliver(Request sent, Delivery delivery) {
     noteBrokenAssumptions(delivery);
+    int tried = process();
     long halfMs = cluster.source.timing().retryMs() * 45 / 100;
     attempt(
         sent,
@@ -104,10 +115,18 @@ final class SimulatedShipper extends SimulatedWriter {
             underWay--;
             ship();
           } else {
+            noteIfHeldUpUnnoticed(tried, delivery);
             Request next = isBad && time.oneIn(4) ? delivery.corrected : sent;
             time.after(time.between(20, halfMs), () -> deliver(next, delivery));
           }
         });
+  }
+
+  private void noteIfHeldUpUnnoticed(int process, Delivery delivery) {
+    if (cluster.failsUnnoticed(process)) {
+      lastHeldUpUnnoticedMs = time.nowMs();
+      delivery.sales.forEach(sale -> sale.mayGoUnnoticed |= !habits.keepsOrder);
+    }
   }
 
   /**
@@ -118,16 +137,12 @@ final class SimulatedShipper extends SimulatedWriter {
     boolean isKeptBack = isPaused() || cutMs() > 0;
     boolean leavesNoHole =
         cutMs() > 0
-            && cutMs() < Math.max(1000, 4 * (habits.periodMs + disorderMs)) + habits.periodMs;
+            && cutMs() < Math.max(1000, 4 * (longestPauseMs + disorderMs)) + habits.periodMs;
     boolean missesItsRetry = isKeptBack && delivery.firstTriedMs < outageFromMs;
-    boolean isHeldUpUnnoticed = cluster.failsUnnoticed(process());
-    if (isHeldUpUnnoticed) {
-      lastHeldUpUnnoticedMs = time.nowMs();
-    }
+    noteIfHeldUpUnnoticed(process(), delivery);
     long waitedMs = time.nowMs() + pauseLeftMs() - delivery.firstTriedMs;
     for (Sale sale : delivery.sales) {
       sale.mayGoUnnoticed |= !habits.keepsOrder && (leavesNoHole || missesItsRetry);
-      sale.mayGoUnnoticed |= isHeldUpUnnoticed && !habits.keepsOrder;
       // By arrival, so are those that wait behind it.
       sale.mayGoUnnoticed |=
           cluster.source.isByArrival()

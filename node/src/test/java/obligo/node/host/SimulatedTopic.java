@@ -17,6 +17,10 @@ import obligo.sources.TopicPost.Part;
 /** A topic with one producer for each partition, and the connector that reads it for the node. */
 final class SimulatedTopic {
   private static final long POLL_MS = 100;
+
+  /** A little over the usual {@code max_outage}. */
+  private static final long LONG_MS = 55_000;
+
   private static final String ID = "id";
 
   private final VirtualTime time;
@@ -27,7 +31,8 @@ final class SimulatedTopic {
   private Optional<TopicPosition> saved = Optional.empty();
   private long brokersAreBackMs;
   private long connectorIsBackMs;
-  private long stoppedBrokersMs;
+  private final List<SimulatedWriter.Sale> droppedInThisOutage = new ArrayList<>();
+  private long troubleSeenFromMs = Long.MAX_VALUE;
   private long outages;
 
   SimulatedTopic(VirtualTime time, SimulatedCluster cluster) {
@@ -44,7 +49,6 @@ final class SimulatedTopic {
 
   void stopBrokersFor(long ms) {
     brokersAreBackMs = Math.max(brokersAreBackMs, time.nowMs() + ms);
-    stoppedBrokersMs = ms;
     outages++;
   }
 
@@ -64,12 +68,28 @@ final class SimulatedTopic {
       return;
     }
     posts.add(saved.map(this::fetch).orElse(TopicPost.saying("")));
+    Brokers brokers = posts.getLast().brokers();
     cluster.feed(
         posts.getLast(),
         position -> {
           saved = position;
+          position.ifPresent(_ -> noteWhatTheNodeHasSeen(brokers));
           time.after(POLL_MS, this::poll);
         });
+  }
+
+  /** What is dropped in an outage that the node has seen last long has no excuse. */
+  private void noteWhatTheNodeHasSeen(Brokers brokers) {
+    if (time.nowMs() >= brokersAreBackMs) {
+      troubleSeenFromMs = Long.MAX_VALUE;
+      droppedInThisOutage.clear();
+    } else if (brokers.trouble() != TopicPost.Trouble.NONE) {
+      troubleSeenFromMs = Math.min(troubleSeenFromMs, time.nowMs());
+      if (time.nowMs() - troubleSeenFromMs > LONG_MS) {
+        droppedInThisOutage.forEach(sale -> sale.mayGoUnnoticed = false);
+        droppedInThisOutage.clear();
+      }
+    }
   }
 
   private TopicPost fetch(TopicPosition at) {
@@ -137,11 +157,12 @@ final class SimulatedTopic {
       kept.add(new Kept(sell(Math.max(200, time.nowMs() - disorderMs), 0), time.nowMs()));
       while (time.nowMs() - kept.element().sinceMs > PATIENCE_MS) {
         // The node sees a long outage of the brokers, or else only a long hole.
-        boolean leavesNoSign = time.nowMs() >= brokersAreBackMs || stoppedBrokersMs < 55_000;
-        kept.remove()
-            .sales
-            .forEach(
-                sale -> sale.mayGoUnnoticed = leavesNoSign && outageMs() < PATIENCE_MS + 55_000);
+        boolean isInAnOutage = time.nowMs() < brokersAreBackMs;
+        List<Sale> dropped = kept.remove().sales;
+        dropped.forEach(sale -> sale.mayGoUnnoticed = outageMs() < PATIENCE_MS + LONG_MS);
+        if (isInAnOutage) {
+          droppedInThisOutage.addAll(dropped);
+        }
       }
       while (!kept.isEmpty() && time.nowMs() >= brokersAreBackMs && cutMs() == 0 && !isPaused()) {
         Kept next = kept.remove();
