@@ -16,7 +16,7 @@ All of it was written by the release `2ac8620d`, and takes 5 MB in `golden/data/
 | `level-7/late-events` | a late match, a late trigger and a widened lateness, with a backup | `StoredTakeoversTest` |
 | `level-7/local`, `postponed` | the plays of `golden/write-clusters`, with a backup. The second has a million postponed instances | `StoredClustersTest` |
 
-`level-4` to `level-7` had a lost site already. Each new sample was run once from its folder and once from its backup. `./verify` runs one of the two, since each takes from 30 to 80 s.
+`level-4` to `level-7` had a lost site already. Each new sample of real processes was run once from its folder and once from its backup. `./verify` runs one of the two, since each takes from 30 to 80 s.
 
 A **stop** is all that was stored at one moment: each journal's length, first epoch and checkpoint, and snapshots of the partitions and the control log. A run has its rules and its trace, so it does not depend on the generators.
 Its expected verdicts are the old core's whole log, which the oracle had confirmed. The oracle knows nothing of late events and restatements in a gap, so those six runs have the verdicts that `LateMatchesTest` and `RestatementsTest` expect.
@@ -76,6 +76,11 @@ With three million holds of a day at one node, of which 2,940,000 were open, eve
 | release | what went on | outcome |
 | --- | --- | --- |
 | `2ac8620d` | a folder, with default heaps. 1,895,649 holds were waiting for their turn | 3,003,996 verdicts, all right. A short rule was up to 26 epochs behind for the first 35, and then at most 1 |
+| `2ac8620d` | a backup of the same | the same. The short rule was up to 46 behind for the first 50, and then at most 5, with another such run on the same cores |
+| `647c8a0b` | a folder with 1,029,000 open | 1,053,996, all right |
+| `e2d2d397` | a backup with as many | the same |
+
+Those two releases cannot hold three million. They refused the ledger at 1.3 to 1.5 million, and the first did so with heaps of 9 GiB too.
 
 ## Wrong guesses
 
