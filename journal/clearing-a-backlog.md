@@ -45,6 +45,15 @@ A first rough patch was measured on the real processes above, with each change a
 | --- | --- | --- | --- | --- | --- |
 | 141, 31 | 64, 39 | 39, 25 | 20, 22 | 24, 1.5 | 17, 1.6 |
 
+## On real processes
+
+Meridian ran with four nodes, 60,000 events a second and 2,000 rules, all on four cores. A settlement node and its replicas were frozen for 60 s. Each row is one run, and all 18.7 million verdicts were right.
+
+| | worst delay, s | backlog cleared after | worst unrelated verdict | total share of bytes |
+| --- | --- | --- | --- | --- |
+| `2ac8620d`, with `--core new` | 106.5 | 80, though the load ended after 40 | 27.6 | 214% |
+| `4876a367` | 69.6 | 16 | 2.3 | 114% |
+
 ## The rough patch's risks
 
 **It held journals for the whole of an absence.** It hid parked instances from the durable path. Beside a lasting rule, that path then passed their epochs, and can never go back. It is now told that they are kept, and waits at their first epoch.

@@ -1,6 +1,6 @@
 # A long backlog was scanned again and again
 
-**Still open.** Found by a model that ran the reproduction of H1 on the new core at e2d2d397.
+**Fixed,** by [keeping what scans read](../clearing-a-backlog.md). The reproduction on real processes was not run again. Found by a model that ran the reproduction of H1 on the new core at e2d2d397.
 
 ## How it showed
 
@@ -24,4 +24,4 @@ A cure must tell a backlog from the steady asking of stored instances. Another t
 
 ## The test
 
-`SettlingCostTest.aLongBacklogIsReadTwiceAtMostHoweverManyBatchesAskAboutIt` is expected to fail. Its 1,000 epochs take 9,750 reads, since the journal is scanned for each piece.
+`SettlingCostTest.aLongBacklogIsReadTwiceAtMostHoweverManyBatchesAskAboutIt` fails without the fix. Its 1,000 epochs then take 9,750 reads, since the journal is scanned for each piece.

@@ -65,7 +65,7 @@ monitor. It gives the right verdict, and the first moment at which it could be k
 | `VERDICTS_ARE_PROVEN` | met or broken is logged only when what is saved by then proves it |
 | `EXACTLY_ONE_VERDICT` | there is no second one, and none without an instance |
 | `WATERMARKS_ARE_KEPT` | no owner or router gets a match of an epoch for which it already holds that node's watermark |
-| `NO_INSTANCE_OVERSLEEPS` | groups, skewed: every 70 ms each sleeping instance of an event or a subformula is progressed on the side, and that never decides it |
+| `NO_INSTANCE_OVERSLEEPS` | groups, skewed: every 70 ms each sleeping instance of an event or a subformula is progressed on the side, and that never decides it. Each open instance is also in exactly one of the states of `InstanceState` |
 | `NO_VERDICT_WAITS_FOR_THE_CLOSE` | groups, skewed: the closes after the trace are held back until every verdict that needs none is logged, which must take under 300 s once the faults are over |
 | `VERDICTS_ARE_ON_TIME` | healthy: met and broken reach a subscriber within 500 ms |
 | `SILENCE_DELAYS_NOTHING_ELSE` | silent: what is decidable without that node takes 1,500 ms at most |
