@@ -28,3 +28,12 @@ Kafka's public clients cannot send a question about metadata to a chosen broker,
 **Cost.** One connection to each broker with a replica, and one request to each for every post, in place of one request in all. A broker that only follows must now be reachable.
 
 **Limit.** A broker is believed if it alone is in sync by its own view, and no other that the connector knows answers. To be wrong then, it must have had a follower added by the controller without hearing of it.
+
+**A mistake on the way.** The first version dropped the view of a broker with no replica as soon as it came. If that was the first answer, no view was left, and the connector ended. It was found by reading, since every test had a replica at every broker. `TwoBrokersTest.aBrokerWithNoReplicaMayBeTheFirstToAnswer` has that case.
+
+**Under load.** Each was run once, on four cores.
+
+| run | result |
+| --- | --- |
+| `KafkaUnderFaultsTest`, seed 1, with 20 faults | Passed |
+| The fault check's `kafka`, seed 762370, with 135,468 instances | `on-time-again` failed, and no other check did. After all processes were killed, the topics' backlog came at once, and 19,223 verdicts took up to 13.4 s in a healthy spell, with the cores 100% busy. The run was not repeated on an earlier build, so whether this change adds to that is not known |
