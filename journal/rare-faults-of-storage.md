@@ -43,3 +43,17 @@ A change of a group's members was not built.
 
 Take two runs that are the same up to some entry. In the first, that entry is saved, and then every disk that has it, or has heard of it, loses it. In the second it was never sent.
 Every process is then in the same state in both, and must go on in the second. So it goes on in the first. More copies or witnesses only raise the number of faults that this takes.
+
+## Fault runs after the later fixes
+
+These ran once each, with the seed 105175 and four cores, after the fixes of `move`, snapshots, labels, surviving copies and restores.
+
+| scenario | result |
+| --- | --- |
+| `move` | held. No ledger waited over 1.0 s for an acknowledgement |
+| `backup` | held |
+| `amnesia` | held |
+| `site-lost` | **failed** `undecided-in-time` and `on-time-again`, for 17 verdicts of the cluster's first epochs. They took up to 5.4 s where 5 are allowed, 30 s before the first fault, while 18 processes kept the cores 100% busy. No verdict was wrong or missing. The cause was not looked into, and the run was not repeated |
+
+An earlier start of `move` had by mistake one core for its eight processes. It never became healthy enough to make its move, and was stopped.
+No scenario has a surviving copy, or a change of the rules between a backup and its restore. Only the tests cover those.
