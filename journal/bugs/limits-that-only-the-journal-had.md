@@ -15,7 +15,7 @@ A hub needs a grant for each epoch, and [longer grants were tried](u10-grants-th
 | [One member's matches](../mechanisms/new-core-keys-and-heaps.md) for a batch at a hub | `HubLimitsTest.aMembersMatches…` | 1.8 MB in a heap of 1 MiB, for 300,000 |
 | Those that wait there for an owner | `HubLimitsTest.soDoThoseForAnOwner…` | about 3 bytes more for each, past the heap's size |
 | A triggered instance with nested windows of hours, as on the old core | `WeighedMonitorsTest.soDoesAnInstanceWithNested…` | 1.3 MB for 12,000 matches, in a heap of 256 KiB |
-| Epochs of one instance each that wait for an absent node, if they come at 100 times the usual pace. The room counts less than they take | `WeighedMonitorsTest.epochsThatWait…` | 6.1 MB in a heap of 8 MiB, and no more after 60,000. The old core kept under 2.9. At the usual pace, 0.5 MB |
+| Epochs of one instance each that wait for an absent node, if they come at 100 times the usual pace. The room counts less than they take | `WeighedMonitorsTest.epochsThatWait…` | 3.1 MB in a heap of 8 MiB, where the old core kept under 2.9. It was 6.1 MB when the test was ported, and no more after 60,000 epochs. At the usual pace, 0.5 MB |
 | The questions of every version | only that of [H63](h63-every-version-keeps-its-rules.md), which weighs all that a version keeps | |
 | An `on epoch` rule [keeps every match](../mechanisms/durable-path.md#limits) of its window in its hub's heap | `HubLimitsTest.soDoesTheWindow…` | 3.7 MB for 80,000 |
 | Beyond 4 MiB of checkpoint it holds back all journals | `HubLimitsTest.soDoesOneWhoseMatches…` | no trimming with 500,000 matches, unlike with 100 |
