@@ -16,3 +16,14 @@
 `Client.post` is as it was, for sources that are not exact.
 
 The README and the tutorial post with `curl`. They begin with an empty post, because a writer vouches only from its first time: without it, the bank would not cover the epoch of the sale.
+
+## Runs
+
+Each was run once, on four cores of a busy machine.
+
+| run | result |
+| --- | --- |
+| Four threads write 8,000 sales a second for 25 s. The bank's process is paused for 3 s, and 12 s later the till's is killed | 180,000 met and 20,000 broken, each the right one |
+| The same with a pause of 8 s, and the kill 5 s after it | The bank's journal had gone on without the paused replica, and then had no leader while the till's process stayed dead. `close` raised `Unavailable` |
+| The fault check's `storm` with `--sources exact`, seed 673969 | Every verdict was right, but 1,785 missed `on-time-again`, by up to 1.9 s. The sources had caught up 9 s earlier |
+| The same seed, once backlogs were cleared through the live path | Every promise held |

@@ -46,7 +46,7 @@ These were found afterwards, and mended. `DoubtsTest` has those of HTTP.
 
 More failures were the simulator's own: a connector that reported idleness under `"wait"`, a shipper that sent `until` while it held posts, a process that was paused before its first tick, and a bound on a restore's gap that forgot a second failover. One run hung, because the source waits for a save before it reads the journal back.
 
-Four more of the seeds 10,001 to 30,000 failed because an excuse was narrower than the manual's assumption. Seeds 22139 and 28581 had an outage of the brokers while the whole cluster was down, and a hole under `max_outage`. In 24174 a process died for 0.4 s under a post. In 14123 a writer without ticks had pauses longer than its period. The excuses now follow what the node saw, and the writer's real pauses.
+Four more of the seeds 10,001 to 30,000 failed because an excuse was narrower than the manual's assumption. Seeds 22139 and 28581 had an outage of the brokers while the whole cluster was down, and a hole under `max_outage`. In 24174 a process died for 0.4 s under a post. In 14123 a writer without ticks had pauses longer than its period. The excuses now follow what the node saw, and the writer's real pauses. All 20,000 then held, in 229 s on four cores.
 
 ## Builds that were broken on purpose
 
