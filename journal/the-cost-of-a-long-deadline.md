@@ -72,3 +72,8 @@ Where the old core was run, the checksums of the verdicts agree. The slowest ver
 - Runs made a hub of 8 MiB refuse a short rule for 10 s. It counted waiting batches by their rows alone, so a burst of small ones overfilled it.
 - With one share, a busy key's past held up all rows: a test took 73 s to drain, against 43 with eight. More credit did not help. Dividing at the first overflow made it 18.
 - A quiet cursor made `status` name an old epoch for a silent node. A settler now says where it stopped, after six epochs' time.
+- For the same reason a rule with dense matches and distant deadlines was no longer named as costly. It now is while its owner has news that it has yet to take.
+
+## Seeds
+
+After the fix of the witnesses, 2,650 fresh seeds ran in 14 modes, on several commits of this work. One failed: 81387098041 of `changing_healthy` has a right verdict after 528 ms. The commit `2ac8620d` fails that seed's timing too, and the cause was not sought.
