@@ -36,7 +36,7 @@ class StoredChangesTest {
     try (var cluster = SampledCluster.ofRelease(root)) {
       cluster.write("topology.json", "{\"nodes\": [\"gate\", \"bank\", \"shop\"]}");
       cluster.write("rules.obl", SAGA.formatted("", ""));
-      cluster.place("--core new" + machines("east", "east", "east"));
+      cluster.place(machines("east", "east", "east").strip());
       cluster.start("m1", "m2", "m3");
       send(cluster, "gate", 0, 9, auth(1, ""), auth(2, ""), auth(3, ""), auth(4, ""), auth(5, ""));
       send(cluster, "bank", 0, 9, capture(1, "shop"), capture(2, "shop"), capture(3, "shop"));
@@ -109,10 +109,9 @@ class StoredChangesTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"old", "new"})
+  @Test
   @EnabledIfSystemProperty(named = SampledCluster.RELEASE, matches = ".+")
-  void aReleaseLosesASite(String core) throws Exception {
+  void aReleaseLosesASite() throws Exception {
     try (var cluster = SampledCluster.ofRelease(root)) {
       cluster.write("topology.json", "{\"nodes\": [\"gate\", \"bank\", \"far\"]}");
       cluster.write(
@@ -122,10 +121,7 @@ class StoredChangesTest {
           event leg(ref: int)
           rule paid on a: auth at gate expect eventually[0,5m] leg(ref == a.id) at a.settle
           """);
-      cluster.place(
-          "--journal replicated --core "
-              + core
-              + machines("east", "north", "west", "west", "west"));
+      cluster.place("--journal replicated" + machines("east", "north", "west", "west", "west"));
       cluster.start("m1", "m2", "m3", "m4", "m5");
       send(cluster, "gate", 0, 799, auth(1, ""), auth(2, ""), farAuth(3), farAuth(4));
       send(cluster, "bank", 0, 799);
@@ -138,7 +134,7 @@ class StoredChangesTest {
         seal(cluster, first, first + 9, "gate", "bank");
       }
       cluster.killAfter(1);
-      cluster.save("lost-site-" + core);
+      cluster.save("lost-site");
     }
   }
 
