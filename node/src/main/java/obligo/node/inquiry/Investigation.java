@@ -15,6 +15,7 @@ import obligo.engine.explain.InstanceHistory;
 import obligo.engine.explain.PlannedRule;
 import obligo.engine.explain.Recollection;
 import obligo.engine.explain.Search;
+import obligo.engine.late.FormerRules;
 import obligo.engine.late.LateTriggers;
 import obligo.formats.EventJson;
 import obligo.formats.EvidenceTexts;
@@ -37,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 /** Gathers the explanation of one instance. */
 public final class Investigation {
   private static final long NEAR_EPOCHS = 64;
+  private static final String UNKNOWN_FORM =
+      "It was judged by an earlier form of the rule, which may not be the one that is shown.";
 
   /** An instance as it was asked for. A rule of {@code on start} needs no epoch. */
   public record Wanted(String rule, int node, Optional<Long> epoch, int index) {
@@ -69,20 +72,11 @@ public final class Investigation {
     events = new EventJson(sources.vocabulary());
     rulebook = sources.rulebook();
     Version asked = rulebook.inForceAt(sources.offset().internal(wanted.epoch.orElse(Epochs.MAX)));
-    Version holding =
-        rulebook.versions().subList(0, asked.number()).reversed().stream()
-            .limit(
-                wanted.node != NONE && asked.ruleNames().contains(wanted.rule) ? asked.number() : 1)
-            .filter(each -> ruleIn(each).isPresent())
-            .findFirst()
-            .orElseThrow(() -> noSuchRuleIn(asked));
-    Rule named = ruleIn(holding).orElseThrow();
-    if (named.trigger() instanceof Trigger.OnEvent == (wanted.node == NONE)) {
-      throw new BadInput(
-          wanted.node == NONE
-              ? "events trigger " + named.name() + ", so give a node, an epoch and an index"
-              : "no event triggers " + named.name() + ", so give no node and no index");
-    }
+    Version holding = wanted.node == NONE ? asked : lastWithATrigger(asked).orElse(asked);
+    Rule named =
+        ruleIn(holding)
+            .filter(it -> it.trigger() instanceof Trigger.OnEvent != (wanted.node == NONE))
+            .orElseThrow(() -> noSuchInstanceIn(asked));
     boolean once = named.trigger() instanceof Trigger.OnStart;
     version = once ? firstWith(named, asked) : holding;
     logging = once ? version : asked;
@@ -97,15 +91,29 @@ public final class Investigation {
     if (version.number() > 1 && epoch < begins && (wanted.node == NONE || logged() == null)) {
       throw new NoSuchInstance(named.name() + " starts only at epoch " + begins);
     } else if (version.number() < logging.number() && logged() == null) {
-      throw noSuchRuleIn(asked);
+      throw noSuchInstanceIn(asked);
     }
     rule = new PlannedRule(version.ruleSet(), named, sources.vocabulary().topology());
   }
 
-  private NoSuchInstance noSuchRuleIn(Version asked) {
-    return new NoSuchInstance(
-        "there is no rule %s in version %d of the rules"
-            .formatted(Json.quote(wanted.rule), asked.number()));
+  /** A late event may have triggered a form of the rule that has gone since. */
+  private Optional<Version> lastWithATrigger(Version asked) {
+    return rulebook.versions().subList(0, asked.number()).reversed().stream()
+        .limit(asked.ruleNames().contains(wanted.rule) ? asked.number() : 0)
+        .filter(each -> ruleIn(each).filter(it -> it.trigger() instanceof Trigger.OnEvent).isPresent())
+        .findFirst();
+  }
+
+  private RuntimeException noSuchInstanceIn(Version asked) {
+    if (ruleIn(asked).isEmpty()) {
+      return new NoSuchInstance(
+          "there is no rule %s in version %d of the rules"
+              .formatted(Json.quote(wanted.rule), asked.number()));
+    }
+    return new BadInput(
+        wanted.node == NONE
+            ? "events trigger " + wanted.rule + ", so give a node, an epoch and an index"
+            : "no event triggers " + wanted.rule + ", so give no node and no index");
   }
 
   public Explanation explain() {
@@ -168,7 +176,9 @@ public final class Investigation {
     InstanceExplainer explainer = explainerOf(trigger);
     InstanceHistory story = explainer.tell(NEAR_EPOCHS);
     LogSearch.Entry logged = logged();
-    return explanation(trigger, story, logged, lateEvents(explainer));
+    return isOfAnUnknownForm(logged)
+        ? explanation(trigger, InstanceHistory.untold(UNKNOWN_FORM), logged, List.of())
+        : explanation(trigger, story, logged, lateEvents(explainer));
   }
 
   /** The evidence of a broken or undecided instance has its trigger, which others may remember. */
@@ -178,9 +188,26 @@ public final class Investigation {
     Event trigger = evidence == null ? null : evidence.trigger();
     // Other nodes must not be asked about a text that was cut: they would know nothing of it.
     if (trigger != null && !EvidenceTexts.wereCut(trigger)) {
-      return explanation(trigger, explainerOf(trigger).tell(NEAR_EPOCHS), logged, List.of(why));
+      return explanation(trigger, storyWithoutItsTime(trigger, logged), logged, List.of(why));
     }
     return explanation(Event.UNDECLARED, InstanceHistory.untold(why), logged, List.of());
+  }
+
+  /** The log does not say whether a trigger came late, and so from where its windows count. */
+  private InstanceHistory storyWithoutItsTime(Event trigger, LogSearch.@Nullable Entry logged) {
+    if (isOfAnUnknownForm(logged)) {
+      return InstanceHistory.untold(UNKNOWN_FORM);
+    }
+    InstanceHistory story = explainerOf(trigger).tell(NEAR_EPOCHS);
+    return logged != null && logged.verdict() == Verdict.BROKEN && story.outcome().equals("met")
+        ? InstanceHistory.untold(
+            "Counted from this epoch it would be met, but the triggering event may have come late.")
+        : story;
+  }
+
+  private boolean isOfAnUnknownForm(LogSearch.@Nullable Entry logged) {
+    Evidence evidence = logged == null ? null : logged.evidence();
+    return delay == 0 && evidence != null && evidence.reason().equals(FormerRules.REASON);
   }
 
   private List<String> lateEvents(InstanceExplainer explainer) {
