@@ -98,6 +98,11 @@ def parse_options():
         parser.error(f"{options.step or '--unjudged'} needs --folder")
     if options.journal and ONLY_WITH.get(options.scenario, options.journal) != options.journal:
         parser.error(f"{options.scenario} needs --journal {ONLY_WITH[options.scenario]}")
+    runs = (options.only or SUITES[options.scenario]) if options.scenario in SUITES else [options.scenario]
+    if not any(run == "all" or run.startswith("upgrade") for run in runs):
+        options.released = None  # Otherwise that release would be checked, and not this program.
+    elif not options.released:
+        parser.error("the scenario upgrade needs --released, or it would upgrade nothing")
     if options.calm <= GRACE_S:
         parser.error(f"--calm must be over {GRACE_S} s, or no verdict could be late in it")
     options.calm = CALM_S if options.hurried else options.calm

@@ -100,7 +100,8 @@ public final class Investigation {
   private Optional<Version> lastWithATrigger(Version asked) {
     return rulebook.versions().subList(0, asked.number()).reversed().stream()
         .limit(asked.ruleNames().contains(wanted.rule) ? asked.number() : 0)
-        .filter(each -> ruleIn(each).filter(it -> it.trigger() instanceof Trigger.OnEvent).isPresent())
+        .filter(
+            each -> ruleIn(each).filter(it -> it.trigger() instanceof Trigger.OnEvent).isPresent())
         .findFirst();
   }
 

@@ -78,14 +78,16 @@ class InvestigationTest {
     return explain(newForm, epoch, answer, FormerRules.REASON);
   }
 
-  private static Explanation explain(String newForm, long epoch, Optional<Search.Result> answer, String reason) {
+  private static Explanation explain(
+      String newForm, long epoch, Optional<Search.Result> answer, String reason) {
     var change = Amendment.of(FIRST, List.of(new RuleFile("rules.obl", RULE + newForm)), NODES);
     var sources = new OneVerdict(Rulebook.of(FIRST).extend(40, 40, change.bytes()), answer, reason);
     var wanted = new Investigation.Wanted("limit", 0, Optional.of(epoch), 0);
     return new Investigation(sources, wanted).explain();
   }
 
-  private record OneVerdict(Rulebook rulebook, Optional<Search.Result> answer, String reason) implements Sources {
+  private record OneVerdict(Rulebook rulebook, Optional<Search.Result> answer, String reason)
+      implements Sources {
     @Override
     public Vocabulary vocabulary() {
       return new Vocabulary(FIRST.schema(), NODES, /* allowUndeclared= */ false);
