@@ -32,7 +32,7 @@ abstract sealed class GuessedWriters extends WriterPolicy permits NamedWriters, 
   @Override
   void advanceTo(long nowMs) {
     if (whyHeld().isPresent()) {
-      holes.endAllRuns();
+      holes.noteAHold();
     }
   }
 
@@ -74,11 +74,9 @@ abstract sealed class GuessedWriters extends WriterPolicy permits NamedWriters, 
 
   @Override
   void refused(String writer, RefusedPost post, long nowMs) {
-    long clockMs = state.writersTimeMs(nowMs);
-    if (post.mayHoldEvents() && post.untilMs(clockMs) >= state.sealedUntilMs()) {
-      long fromMs = post.fromMs(state.sealedUntilMs());
-      state.doubts.add(new Doubts.Doubt(fromMs, post.untilMs(clockMs), post.marks()), nowMs);
-    }
+    post.doubts(state.sealedUntilMs(), state.writersTimeMs(nowMs)).stream()
+        .filter(doubt -> doubt.untilMs() >= state.sealedUntilMs())
+        .forEach(doubt -> state.doubts.add(doubt, nowMs));
   }
 
   @Override

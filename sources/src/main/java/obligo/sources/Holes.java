@@ -8,6 +8,9 @@ import java.util.Map;
  * Notices when a writer's times leap from one post to the next by far more than they usually do.
  * Posts in between may be on their way, so the hole is waited for. If the writer's {@link Rhythm}
  * was steady they may have been dropped, so what stays empty ends as a gap.
+ *
+ * <p>A writer may stand still for its source. So a {@link Hold} ends its run, unless it was silent
+ * for too long even without the time of the hold.
  */
 final class Holes {
   private static final int MOST_WRITERS = 1000;
@@ -22,6 +25,14 @@ final class Holes {
 
     /** Until then its backlog may come in any order, and each further leap is a hole too. */
     long doubtedUntilMs;
+
+    /** That backlog has no later time than this. */
+    long endOfBacklogMs;
+
+    /** The hold's stamp at its last post. */
+    long heardStampMs;
+
+    boolean wasHeld;
   }
 
   private final SourceState state;
@@ -42,9 +53,8 @@ final class Holes {
     }
   }
 
-  /** Writers may have stood still for the source, so their next leaps prove no loss. */
-  void endAllRuns() {
-    writers.values().forEach(it -> it.rhythm = it.rhythm.withoutItsRun());
+  void noteAHold() {
+    writers.values().forEach(it -> it.wasHeld = true);
   }
 
   void forget(String writer) {
@@ -68,12 +78,16 @@ final class Holes {
       }
     }
     Writer known = writers.computeIfAbsent(writer, _ -> new Writer());
+    long unheldMs = state.hold.stampMs() - known.heardStampMs;
+    if (known.wasHeld && !known.rhythm.suggestsALoss(unheldMs, Frontiers.SILENT_AFTER_MS)) {
+      known.rhythm = known.rhythm.withoutItsRun();
+    }
     long reachedMs = known.rhythm.reachedMs();
     long latenessMs = state.lateness.ms();
     long newestMs = 0;
+    long pauseMs = 0;
     if (timesMs.length > 0) {
       long oldestMs = timesMs[0];
-      long pauseMs = 0;
       for (long timeMs : timesMs) {
         pauseMs = Math.max(pauseMs, newestMs == 0 ? 0 : timeMs - newestMs);
         oldestMs = Math.min(oldestMs, timeMs);
@@ -83,7 +97,7 @@ final class Holes {
       // A time that the rest of its own post stays far behind is a stray, and fills nothing.
       boolean hasAStray = lastMs < newestMs - latenessMs && lastMs > reachedMs;
       if (state.doubts.fill(writer, oldestMs, hasAStray ? lastMs : newestMs, nowMs)) {
-        doubt(known, nowMs);
+        doubt(known, clockMs, nowMs);
       }
       if (untilMs == 0 && reachedMs > 0) {
         awaitAnyBacklog(known, newestMs, clockMs, nowMs);
@@ -92,15 +106,34 @@ final class Holes {
           var _ = leap(writer, known, lastMs, newestMs, nowMs);
         }
       }
+    }
+    if (untilMs > reachedMs && reachedMs > 0) {
+      pauseMs = Math.max(pauseMs, idled(known, untilMs - reachedMs));
+    }
+    if (timesMs.length > 0 || pauseMs > 0) {
       known.rhythm = known.rhythm.afterAPauseOf(pauseMs);
     }
     known.heardMs = clockMs;
+    known.heardStampMs = state.hold.stampMs();
+    known.wasHeld = false;
     long statedMs = Math.max(newestMs, untilMs);
     if (statedMs > reachedMs) {
       known.rhythm =
           known.rhythm.afterAStepTo(statedMs, Rhythm.isLive(statedMs, clockMs, latenessMs));
       known.posts++;
     }
+  }
+
+  /**
+   * The step to an {@code until} is a pause too, and this gives its length. An unusual one counts
+   * only in part, lest one long lull hide the holes that follow it.
+   */
+  private static long idled(Writer known, long lengthMs) {
+    long slackMs = known.rhythm.slackMs();
+    if (lengthMs > slackMs) {
+      known.rhythm = known.rhythm.withoutItsRun();
+    }
+    return Math.min(lengthMs, slackMs);
   }
 
   /**
@@ -121,9 +154,8 @@ final class Holes {
     if (lengthMs <= slackMs) {
       return lengthMs;
     }
-    boolean isGap =
-        nowMs < known.doubtedUntilMs
-            || known.rhythm.suggestsALoss(lengthMs, Frontiers.SILENT_AFTER_MS);
+    boolean isALoss = known.rhythm.suggestsALoss(lengthMs, Frontiers.SILENT_AFTER_MS);
+    boolean isGap = isALoss || nowMs < known.doubtedUntilMs;
     boolean isAwaited =
         known.posts >= POSTS_TO_KNOW_A_WRITER
             && toMs - Math.max(fromMs, state.sealedUntilMs()) > slackMs;
@@ -134,14 +166,18 @@ final class Holes {
           new Doubts.Doubt(writer, fromMs, toMs, marginMs, slackMs, isGap, List.of()), nowMs);
     }
     known.rhythm = known.rhythm.withoutItsRun();
-    if (isGap) {
-      doubt(known, nowMs);
+    if (isALoss) {
+      doubt(known, state.writersTimeMs(nowMs), nowMs);
+    } else if (isGap && fromMs < known.endOfBacklogMs - slackMs) {
+      // Were a later leap to renew it, a writer that has slowed down would be doubted for ever.
+      doubt(known, known.endOfBacklogMs, nowMs);
     }
     // A leap just after an outage of the source says nothing of the writer's habits.
     return isGap || state.hold.reason().isPresent() ? 0 : lengthMs;
   }
 
-  private void doubt(Writer known, long nowMs) {
+  private void doubt(Writer known, long endOfBacklogMs, long nowMs) {
+    known.endOfBacklogMs = endOfBacklogMs;
     known.doubtedUntilMs = nowMs + state.source.timing().retryMs();
   }
 }

@@ -1,6 +1,8 @@
 package obligo.sources;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.stream.LongStream;
 
@@ -13,7 +15,8 @@ public final class RefusedPost {
   /** Of its first and its last good record, since it may return in parts. */
   private List<Long> marks = List.of();
 
-  private List<Long> marksOfBadLines = List.of();
+  /** Their times. Only a few such lines are read. */
+  private final List<Long> marksOfBadLines = new ArrayList<>();
 
   /** One of which nothing is known, such as one that was cut short. */
   public static RefusedPost unread() {
@@ -28,7 +31,8 @@ public final class RefusedPost {
 
   void add(SourceRecord record) {
     if (record.matters()) {
-      marks = withLast(marks, markOf(record));
+      long mark = markOf(record);
+      marks = marks.isEmpty() ? List.of(mark) : List.of(marks.getFirst(), mark);
       addTime(record.timeMs());
     }
   }
@@ -38,7 +42,7 @@ public final class RefusedPost {
     if (timeNs == SourceRecord.NO_TIME) {
       addUnreadPart();
     } else {
-      marksOfBadLines = withLast(marksOfBadLines, timeNs);
+      marksOfBadLines.add(timeNs);
       addTime(Timestamps.toMs(timeNs));
     }
   }
@@ -53,31 +57,31 @@ public final class RefusedPost {
     untilMs = Math.max(untilMs, timeMs);
   }
 
-  private static List<Long> withLast(List<Long> marks, long mark) {
-    return marks.isEmpty() ? List.of(mark) : List.of(marks.getFirst(), mark);
-  }
-
   /** Whether its return could be noticed. */
   public boolean isRecognisable() {
     return !marks.isEmpty();
   }
 
-  boolean mayHoldEvents() {
-    return hasUnknownTimes || untilMs > 0;
-  }
-
-  /** Its earliest time, given the earliest that its writer may still have had to send. */
-  long fromMs(long unknownMs) {
-    return hasUnknownTimes ? Math.min(fromMs, unknownMs) : fromMs;
-  }
-
-  long untilMs(long nowMs) {
-    return hasUnknownTimes ? Math.max(untilMs, nowMs) : untilMs;
-  }
-
-  /** It has returned once records with all of these are saved. With none, nothing can show that. */
-  List<Long> marks() {
-    return marks.isEmpty() ? marksOfBadLines : marks;
+  /**
+   * Each lasts until records with all its marks are saved. With none, nothing can show its return.
+   * The good records may return without the bad lines, so those have a doubt of their own.
+   *
+   * @param unknownMs the earliest time that its writer may still have had to send
+   */
+  List<Doubts.Doubt> doubts(long unknownMs, long nowMs) {
+    if (!hasUnknownTimes && untilMs == 0) {
+      return List.of();
+    }
+    var whole =
+        new Doubts.Doubt(
+            hasUnknownTimes ? Math.min(fromMs, unknownMs) : fromMs,
+            hasUnknownTimes ? Math.max(untilMs, nowMs) : untilMs,
+            marks.isEmpty() ? marksOfBadLines : marks);
+    if (marksOfBadLines.isEmpty()) {
+      return List.of(whole);
+    }
+    LongSummaryStatistics bad = marksOfBadLines.stream().mapToLong(Timestamps::toMs).summaryStatistics();
+    return List.of(whole, new Doubts.Doubt(bad.getMin(), bad.getMax(), marksOfBadLines));
   }
 
   /** The marks that a saved record accounts for. */

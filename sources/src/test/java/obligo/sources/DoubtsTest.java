@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -184,6 +185,52 @@ class DoubtsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {NAMED, ANY})
+  void theGapOfAHoleEndsThoughItsWriterGoesOnMoreSlowly(String members) {
+    TestNode node = steady(members);
+    for (int second = 50; second <= 300; second += 4) {
+      node.runUntil(second * 1_000L);
+      node.post("a", sale(second, node.nowMs));
+    }
+    assertThat(node.gaps()).startsWith(28_000L).endsWith(60_000L);
+    assertThat(node.sealedUntilMs()).isEqualTo(292_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {33_000, 65_000})
+  void aHoleIsAGapThoughAnotherWriterWasRefusedDuringIt(int refusedMs) {
+    for (String members : List.of(NAMED, ANY)) {
+      TestNode node = steady(members);
+      node.runUntil(refusedMs);
+      node.refuse("b", "");
+      node.runUntil(69_000);
+      tickUntil(node, 120_000);
+      assertThat(node.gaps()).as(members).hasSize(441).startsWith(28_000L);
+    }
+  }
+
+  @Test
+  @KnownBug(value = "dropped-posts-with-no-gap", fails = "the hole")
+  void soIsOneDuringWhichTheLeaderChanged() {
+    TestNode node = steady(NAMED);
+    node.runUntil(50_000);
+    node.failOverFor(0);
+    node.runUntil(89_000);
+    tickUntil(node, 120_000);
+    assertThat(node.gaps()).as("the hole").contains(40_000L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBadLineThatIsLeftOutOfItsPostIsAGap(boolean isCorrected) {
+    TestNode node = steady(NAMED);
+    node.refuse("a", sale(1, 30_100) + NO_TYPE + sale(2, 30_450));
+    node.post("a", sale(1, 30_100) + (isCorrected ? sale(3, 30_350) : "") + sale(2, 30_450));
+    tickUntil(node, 60_000);
+    assertThat(node.gaps()).isEqualTo(isCorrected ? List.of() : List.of(30_300L));
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 8})
   void aWriterThatPostsSeldomOrInBurstsLeavesNoGap(int postsOfABurst) {
     var node = new TestNode(NAMED);
@@ -207,6 +254,22 @@ class DoubtsTest {
     node.post("a", "");
     tickUntil(node, node.nowMs + 20_000);
     assertThat(node.gaps()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {NAMED, ANY})
+  void norDoesOneThatSeldomSaysThatItIsIdle(String members) {
+    TestNode node = steady(members);
+    for (int heartbeat = 1; heartbeat <= 100; heartbeat++) {
+      node.runUntil(30_000 + heartbeat * 15_000L);
+      node.post("a", "");
+      if (heartbeat % 20 == 1) {
+        node.runUntil(node.nowMs + 12_000);
+        node.post("a", sale(heartbeat, node.nowMs));
+      }
+    }
+    assertThat(node.gaps()).isEmpty();
+    assertThat(node.sealedEvents()).hasSize(5);
   }
 
   @Test
