@@ -1,6 +1,6 @@
 # idle-any: after a long stop, an idle source of `"any"` stays as far behind
 
-**A stated cost of `"any"`, which is only a delay.** The model that made sources distrust their clocks noted it.
+**Open where no machine has rebooted, and otherwise a cost that no design avoids. It is only a delay.** The model that made sources distrust their clocks noted it.
 
 **How it shows.** All of a node's replicas stop for an hour. Its verdicts are then an hour late until a writer posts a record or `until`. `status` says so.
 

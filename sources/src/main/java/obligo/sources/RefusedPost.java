@@ -80,7 +80,8 @@ public final class RefusedPost {
     if (marksOfBadLines.isEmpty()) {
       return List.of(whole);
     }
-    LongSummaryStatistics bad = marksOfBadLines.stream().mapToLong(Timestamps::toMs).summaryStatistics();
+    LongSummaryStatistics bad =
+        marksOfBadLines.stream().mapToLong(Timestamps::toMs).summaryStatistics();
     return List.of(whole, new Doubts.Doubt(bad.getMin(), bad.getMax(), marksOfBadLines));
   }
 
