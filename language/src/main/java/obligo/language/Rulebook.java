@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import obligo.formats.Sha256;
 import obligo.model.BadInput;
@@ -222,13 +223,27 @@ public record Rulebook(List<Version> versions) {
     versions.forEach(version -> version.removed().get()); // Oldest first, as in compileAll.
     Version last = versions.getLast();
     Set<String> kept = next.rulesByName().keySet();
+    // A rule may have lost its event before it was removed.
+    var everTriggered = new Deferred<>(this::namesOfRulesOfEvents);
     return Stream.concat(
-            last.removed().get().stream(),
+            last.removed().get().stream().filter(name -> !kept.contains(name)),
             last.ruleSet().rules().stream()
-                .filter(rule -> rule.trigger() instanceof Trigger.OnEvent)
+                .filter(rule -> !kept.contains(rule.name()))
+                .filter(rule -> isOfAnEvent(rule) || everTriggered.get().contains(rule.name()))
                 .map(Rule::name))
-        .filter(name -> !kept.contains(name))
         .toList();
+  }
+
+  private Set<String> namesOfRulesOfEvents() {
+    return versions.stream()
+        .flatMap(version -> version.ruleSet().rules().stream())
+        .filter(Rulebook::isOfAnEvent)
+        .map(Rule::name)
+        .collect(Collectors.toSet());
+  }
+
+  private static boolean isOfAnEvent(Rule rule) {
+    return rule.trigger() instanceof Trigger.OnEvent;
   }
 
   /** The events that every version has. */

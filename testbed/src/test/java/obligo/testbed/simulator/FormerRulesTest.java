@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import obligo.model.Batch;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A late event has one verdict of each rule that it triggered when it happened. */
 class FormerRulesTest {
@@ -50,6 +51,23 @@ class FormerRulesTest {
     nodes.idle(10);
 
     assertThat(nodes.named).isEqualTo(wanted == null ? List.of() : List.of(wanted));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"epoch,", "start,", ",epoch,", "epoch,start,,", "epoch"})
+  void evenIfItLostItsEventBeforeItWasRemoved(String triggers) {
+    var nodes = new StoringCluster(SMALL);
+    for (String trigger : triggers.split(",", -1)) {
+      String added = OTHER.replace("other", "other" + nodes.epoch);
+      nodes.change(
+          added + (trigger.isEmpty() ? "" : "rule r on " + trigger + " expect not leg at b"));
+      nodes.idle(100);
+    }
+    long saved = nodes.epoch;
+    nodes.end(A, LateMatchesTest.late(Batch.sealed(saved, events(AUTH, 500, 501)), 1, saved));
+    nodes.idle(10);
+
+    assertThat(nodes.named).filteredOn(it -> it.startsWith("r 0 ")).containsExactly("r 0 BROKEN");
   }
 
   /** The node's monitor or the hub is replaced again and again, after ever longer lives. */
