@@ -79,7 +79,9 @@ class StoredChangesTest {
     "level-6/grown, false",
     "level-6/grown, true",
     "level-7/grown, false",
-    "level-7/grown, true"
+    "level-7/grown, true",
+    "level-8/grown, false",
+    "level-8/grown, true"
   })
   void storedStepsGoOnWithAnAddedFieldAndNode(String sample, boolean fromBackup) throws Exception {
     try (var cluster = SampledCluster.ofSample(sample, root)) {
@@ -148,7 +150,8 @@ class StoredChangesTest {
         "level-6/lost-site-old",
         "level-6/lost-site-new",
         "level-7/lost-site-old",
-        "level-7/lost-site-new"
+        "level-7/lost-site-new",
+        "level-8/lost-site"
       })
   void theOtherSitesGoOnWithoutALostOne(String sample) throws Exception {
     try (var cluster = SampledCluster.ofSample(sample, root)) {
@@ -176,7 +179,8 @@ class StoredChangesTest {
         "level-6/lost-site-old",
         "level-6/lost-site-new",
         "level-7/lost-site-old",
-        "level-7/lost-site-new"
+        "level-7/lost-site-new",
+        "level-8/lost-site"
       })
   void aBackupFromBeforeTheLossBringsEverySiteBack(String sample) throws Exception {
     try (var cluster = SampledCluster.ofSample(sample, root)) {

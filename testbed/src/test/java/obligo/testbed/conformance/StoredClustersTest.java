@@ -52,7 +52,9 @@ class StoredClustersTest {
     "level-6/replicated, replicated",
     "level-6/stored, replicated",
     "level-7/replicated, replicated",
-    "level-7/stored, replicated"
+    "level-7/stored, replicated",
+    "level-8/replicated, replicated",
+    "level-8/stored, replicated"
   })
   void aClusterThatAReleaseWroteGoesOnToTheRightVerdicts(String name, String journal)
       throws Exception {
