@@ -29,6 +29,8 @@ To remember a late node for 600 epochs did not help, since it had never been see
 
 So the gate needs proof that a pause will help. Twice a second, an owner with an overflow samples one instance of each slab and job, and probes the nodes that it awaits. They must have reached the owner's epoch, and go on at nearly the usual pace. With epochs far longer than 100 ms they seldom seem to, and only the last stage holds.
 
+**To end an overflow at the first review that did not show it.** One slow probe hid it, and the ledger then had to insist again: up to four times in 45 s in `BacklogTest`, whose verdicts came too late. An overflow now ends after 5 s unseen.
+
 **`status` blamed a rule as costly** when its instances were held behind others that awaited a silent node. `SmallHeapTest` showed that. It now names only the node.
 
 ## Tests that changed

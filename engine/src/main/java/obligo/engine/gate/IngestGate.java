@@ -30,9 +30,13 @@ public final class IngestGate {
    */
   private static final int LONGEST_REFUSAL_MS = 90_000;
 
+  /** An overflow is over once it has not been seen for so long. One slow probe hides it briefly. */
+  private static final int CALM_MS = 5_000;
+
   private final Runnable onOverflow;
   private @Nullable Position refusedAt;
   private long refusedSinceMs;
+  private long overflowSeenMs;
 
   /** It lasts as long as the overflow, or the ledger would have to insist on every batch. */
   private boolean hasGivenIn;
@@ -46,7 +50,11 @@ public final class IngestGate {
   public synchronized Optional<Shortage> refusal(
       Pressure pressure, List<Batch> batches, Position saved, long nowMs) {
     List<Batch> fresh = batches.stream().filter(batch -> batch.next().isAfter(saved)).toList();
-    hasGivenIn &= !pressure.instances().types().isEmpty();
+    if (!pressure.instances().types().isEmpty()) {
+      overflowSeenMs = nowMs;
+    } else if (nowMs - overflowSeenMs >= CALM_MS) {
+      hasGivenIn = false;
+    }
     if (!fresh.stream().allMatch(pressure.keys()::admits)) {
       return Optional.of(Shortage.STATE_KEYS);
     } else if (fresh.stream().allMatch(pressure.instances()::admits)) {

@@ -34,7 +34,9 @@ class IngestGateTest {
     assertThat(warnings).isOne();
 
     assertThat(offer(Pressure.NONE, 2, TRIGGER, 2_100)).isEmpty();
-    assertThat(offer(AWAITED, 3, TRIGGER, 2_200)).contains(Shortage.INSTANCES);
+    assertThat(offer(AWAITED, 3, TRIGGER, 2_200)).as("it was only hidden").isEmpty();
+    assertThat(offer(Pressure.NONE, 4, TRIGGER, 7_200)).isEmpty();
+    assertThat(offer(AWAITED, 5, TRIGGER, 7_300)).contains(Shortage.INSTANCES);
   }
 
   @Test
