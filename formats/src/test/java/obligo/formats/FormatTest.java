@@ -30,7 +30,12 @@ class FormatTest {
   private static final List<String> SENT_AT_LEVEL_1 =
       List.of("link.4", "replication.3", "monitor-packets.15");
   private static final List<String> SENT_LATER =
-      List.of("monitor-frames.4", "monitor-frames.5", "replication.4", "replication.5");
+      List.of(
+          "monitor-frames.4",
+          "monitor-frames.5",
+          "monitor-frames.6",
+          "replication.4",
+          "replication.5");
 
   @Test
   void allThatUsersKeptAtLevelOneIsStillRead() {

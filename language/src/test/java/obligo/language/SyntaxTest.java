@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import obligo.language.compiler.ThousandsSeparators;
-import obligo.model.BadInput;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -111,13 +110,13 @@ class SyntaxTest {
         "count[0,1](hold(amount + 1 > 2) at r0) < 2", "some x: a at r0 then b at r0",
             "from h a at r0", "a at h.via"
       })
-  void aChangeThatTheDefaultCoreCannotMonitorIsRefused(String formula) {
+  void aChangeMayUseAnyForm(String formula) {
     String events = Samples.DECLARATIONS.replace("wire: bool", "wire: bool, via: node?");
     RuleSet base = Rules.compile(events, Samples.TOPOLOGY);
 
-    assertThatThrownBy(() -> change(base, events + "rule r on h: hold at r0 expect " + formula))
-        .isInstanceOf(BadInput.class)
-        .hasMessageContaining("the rule 'r' uses");
+    assertThat(change(base, events + "rule r on h: hold at r0 expect " + formula).next().rules())
+        .extracting(Rule::name)
+        .containsExactly("r");
   }
 
   @ParameterizedTest

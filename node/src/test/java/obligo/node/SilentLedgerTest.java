@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The instances that wait for a silent ledger move to the state store. */
+/** The instances that wait for a silent ledger for ten minutes move to the state store. */
 @Timeout(180)
 class SilentLedgerTest {
   private static final String RULES =
@@ -32,17 +32,29 @@ class SilentLedgerTest {
       for (int epoch = 0; epoch < 100; epoch++) {
         save(cluster, "'epoch':%d,'events':[%s]".formatted(epoch, ASKS));
       }
-      save(cluster, "'epoch':100,'through':498");
-      save(cluster, "'epoch':499");
+      // Their ledger stays within 600 epochs of its monitor until they are old enough.
+      for (int first = 100; first < 5_600; first += 500) {
+        save(cluster, "'epoch':%d,'through':%d".formatted(first, first + 499));
+        awaitProgressThrough(cluster, first + 499);
+      }
+      save(cluster, "'epoch':5600,'through':6098");
+      save(cluster, "'epoch':6099");
       Path store = Path.of(cluster.deployment().process("a").data(), "journal-0", "state");
       Await.until("a stores its instances", () -> Files.exists(store));
 
-      save(cluster, "'epoch':500,'through':1499");
-      for (int epoch = 1500; epoch < 1550; epoch++) {
+      save(cluster, "'epoch':6100,'through':7099");
+      for (int epoch = 7100; epoch < 7150; epoch++) {
         Thread.sleep(100);
         save(cluster, "'epoch':%d".formatted(epoch));
       }
     }
+  }
+
+  private static void awaitProgressThrough(LocalServers cluster, long epoch) {
+    Await.until(
+        "a has progressed through " + epoch,
+        () ->
+            Long.valueOf(epoch).equals(cluster.status("a").nodes().getFirst().progressedThrough()));
   }
 
   private static void save(LocalServers cluster, String members) {
