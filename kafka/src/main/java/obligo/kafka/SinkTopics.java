@@ -14,6 +14,7 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +25,11 @@ import org.slf4j.LoggerFactory;
 final class SinkTopics {
   private static final Logger LOG = LoggerFactory.getLogger(SinkTopics.class);
   private static final int USUAL_COPIES = 3;
+
+  /** Brokers hear of a new topic a little after the controller has made it. */
+  private static final int TRIES_FOR_A_NEW_TOPIC = 100;
+
+  private static final long BETWEEN_TRIES_MS = 50;
 
   /**
    * One of them.
@@ -70,8 +76,20 @@ final class SinkTopics {
     }
     short copies = (short) Math.max(usualCopies, holders.size());
     var wanted = new NewTopic(name, 1, copies).configs(settings);
-    return new Made(
-        topic, await(admin.createTopics(List.of(wanted)).topicId(name)).toString(), true);
+    await(admin.createTopics(List.of(wanted)).all());
+    return new Made(topic, describeNew(name).topicId().toString(), true);
+  }
+
+  /** The answer to its creation has its id only for those who may see its settings. */
+  private TopicDescription describeNew(String name) throws InterruptedException {
+    for (int tries = 1; tries < TRIES_FOR_A_NEW_TOPIC; tries++) {
+      try {
+        return describe(name);
+      } catch (UnknownTopicOrPartitionException _) {
+        Thread.sleep(BETWEEN_TRIES_MS);
+      }
+    }
+    return describe(name);
   }
 
   private void addCopies(String name, List<Integer> present) throws InterruptedException {
@@ -96,11 +114,13 @@ final class SinkTopics {
   }
 
   private Optional<TopicDescription> find(String name) throws InterruptedException {
-    if (!await(admin.listTopics().names()).contains(name)) {
-      return Optional.empty();
-    }
+    boolean exists = await(admin.listTopics().names()).contains(name);
+    return exists ? Optional.of(describe(name)) : Optional.empty();
+  }
+
+  private TopicDescription describe(String name) throws InterruptedException {
     var described = await(admin.describeTopics(List.of(name)).allTopicNames());
-    return Optional.of(Objects.requireNonNull(described.get(name)));
+    return Objects.requireNonNull(described.get(name));
   }
 
   private static List<Integer> holdersOf(TopicDescription topic) {

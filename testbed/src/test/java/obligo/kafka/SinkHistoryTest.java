@@ -25,6 +25,13 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -36,6 +43,13 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class SinkHistoryTest {
+  private static final String RIGHTS =
+      """
+      authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
+      super.users=User:ANONYMOUS
+      allow.everyone.if.no.acl.found=true
+      """;
+
   private enum Start {
     PLAIN,
     WITHOUT_NAMES,
@@ -49,7 +63,7 @@ class SinkHistoryTest {
   @BeforeAll
   void start(@TempDir Path folder) throws Exception {
     this.folder = folder;
-    broker = new Broker(folder);
+    broker = new Broker(folder, RIGHTS);
     Files.writeString(
         folder.resolve("k.properties"),
         broker.properties(Broker.PASSWORD) + "max.block.ms=100000\n");
@@ -144,6 +158,24 @@ class SinkHistoryTest {
       Thread.sleep(20);
     }
     assertThat(goOn(topic, Cursor.notBegun(6))).isEmpty();
+  }
+
+  @Test
+  void aSinkKnowsItsNewTopicsThoughItMayNotSeeTheirSettings() throws Exception {
+    var its = new ResourcePattern(ResourceType.TOPIC, "bare", PatternType.PREFIXED);
+    var rights =
+        Stream.of(AclOperation.CREATE, AclOperation.READ, AclOperation.WRITE)
+            .map(it -> new AccessControlEntry("User:obligo", "*", it, AclPermissionType.ALLOW))
+            .map(it -> new AclBinding(its, it));
+    broker.admin().createAcls(rights.toList()).all().get();
+    var clients = new Clients(new Topic("bare", "k.properties"), folder);
+    try (var admin = clients.admin()) {
+      var topics = new SinkTopics(new WrittenTopic(clients, admin, "bare"));
+      SinkTopics.Made made = topics.compacted("bare.cursor");
+      assertThat(made.isNew()).isTrue();
+      assertThat(topics.compacted("bare.cursor").id()).isEqualTo(made.id());
+      assertThat(NamesTopic.among(topics)).isPresent();
+    }
   }
 
   private static String broken(int index, String id) {

@@ -50,7 +50,12 @@ public final class Broker implements AutoCloseable {
 
   /** It is its own controller. */
   public Broker(Path parent) throws IOException, InterruptedException {
-    this(parent.resolve("broker"), 1, Uuid.randomUuid().toString(), freePort());
+    this(parent, "");
+  }
+
+  /** {@code more} are further lines of its settings. */
+  public Broker(Path parent, String more) throws IOException, InterruptedException {
+    this(parent.resolve("broker"), 1, Uuid.randomUuid().toString(), freePort(), more);
   }
 
   /** A link to its controller, for a {@link #second} broker. */
@@ -60,10 +65,10 @@ public final class Broker implements AutoCloseable {
 
   /** Starts the broker 2 of the same cluster, which reaches the controller only by its link. */
   public Broker second() throws IOException, InterruptedException {
-    return new Broker(folder.resolveSibling("second"), 2, clusterId, controllerPort);
+    return new Broker(folder.resolveSibling("second"), 2, clusterId, controllerPort, "");
   }
 
-  private Broker(Path home, int id, String clusterId, int controllerPort)
+  private Broker(Path home, int id, String clusterId, int controllerPort, String more)
       throws IOException, InterruptedException {
     this.clusterId = clusterId;
     this.controllerPort = controllerPort;
@@ -79,7 +84,7 @@ public final class Broker implements AutoCloseable {
     Files.writeString(
         folder.resolve("hosts"),
         (id == 1 ? "127.0.0.1" : SECONDS_WAY) + " controller\n127.0.0.1 localhost\n");
-    Files.writeString(folder.resolve("server.properties"), settings(id));
+    Files.writeString(folder.resolve("server.properties"), settings(id) + more);
     run(java(), "kafka.tools.StorageTool format -c server.properties --cluster-id=" + clusterId);
     process = spawn(java(), "kafka.Kafka server.properties");
     admin = newAdmin();
