@@ -20,7 +20,7 @@ final class BrokerTrouble {
 
   private static final long UNKNOWN = -1;
 
-  /** 0 if there has been none. */
+  /** 0 if none has been seen to begin. */
   private long sinceMs;
 
   private long untilMs;
@@ -68,6 +68,19 @@ final class BrokerTrouble {
             new LostTimes.Span(
                 sinceMs - latenessMs, untilMs + source.timing().retryMs() + latenessMs))
         .filter(_ -> isAGap(source));
+  }
+
+  /**
+   * Whether anything shows that the brokers failed while they were not seen to be open: trouble, or
+   * an election. The latter is kept as an end with no start, so that a successor knows of it.
+   */
+  boolean noteLongAbsence(TopicPost.Brokers brokers, long seenMs, long byMs) {
+    boolean wasElected = sumOfEpochs != UNKNOWN && brokers.sumOfEpochs() != sumOfEpochs;
+    if (wasElected && !lasts && untilMs <= seenMs) {
+      sinceMs = 0;
+      untilMs = byMs;
+    }
+    return lasts || untilMs > seenMs;
   }
 
   boolean isAGap(Source source) {

@@ -6,7 +6,8 @@ import java.util.List;
 /**
  * Follows one partition's {@link Rhythm} through some more of its times. A producer sends its
  * records in order, and keeps them through a short outage. So only a longer hole casts doubt, and
- * what is missing in it will not come.
+ * what is missing in it will not come. But of a long outage it may drop only the oldest records, so
+ * any unusual pause among those casts doubt.
  *
  * <p>A producer of records without keys fills one partition after another. So a hole casts no doubt
  * if another partition woke up just as this one fell silent.
@@ -18,11 +19,13 @@ final class PartitionHoles {
   private final Offsets offsets;
   private final long safeMs;
   private final long latenessMs;
+  private final LostTimes.Span overdue;
   private final List<LostTimes.Span> found = new ArrayList<>();
   private Rhythm rhythm;
 
-  PartitionHoles(Offsets offsets, int partition, Source.Kafka kafka, long latenessMs) {
+  PartitionHoles(Offsets offsets, int partition, Source.Kafka kafka, long latenessMs, LostTimes.Span overdue) {
     this.offsets = offsets;
+    this.overdue = overdue;
     rhythm = offsets.of(partition).rhythm();
     safeMs = kafka.maxOutageMs();
     this.latenessMs = latenessMs;
@@ -48,7 +51,8 @@ final class PartitionHoles {
 
   private boolean leapsTo(long timeMs) {
     long holeMs = timeMs - rhythm.reachedMs();
-    boolean isLoss = rhythm.suggestsALoss(holeMs, safeMs) && !isTakenOver();
+    boolean isLoss =
+        (rhythm.suggestsALoss(holeMs, safeMs) || skipsOverdueRecords(timeMs)) && !isTakenOver();
     if (isLoss) {
       // Records are out of order by up to the lateness, on either side.
       found.add(new LostTimes.Span(rhythm.reachedMs() - latenessMs, timeMs + latenessMs));
@@ -57,6 +61,13 @@ final class PartitionHoles {
       rhythm = rhythm.withoutItsRun();
     }
     return isLoss;
+  }
+
+  private boolean skipsOverdueRecords(long timeMs) {
+    return rhythm.isSteady()
+        && timeMs - rhythm.reachedMs() > rhythm.slackMs()
+        && timeMs + latenessMs > overdue.fromMs()
+        && rhythm.reachedMs() - latenessMs < overdue.untilMs();
   }
 
   private boolean isTakenOver() {

@@ -18,6 +18,9 @@ final class TopicWatch {
   private final BrokerOutages outages;
   private BacklogScan scan;
 
+  /** A successor finds it again, since it is not watched until its backlog is saved. */
+  private LostTimes.Span overdue = new LostTimes.Span(0, 0);
+
   TopicWatch(LiveSource live, Predicate<SourceRecord> matters, long nowMs) {
     this.live = live;
     this.matters = matters;
@@ -51,6 +54,12 @@ final class TopicWatch {
   void noteAnswer(TopicPost post, long nowMs) {
     BrokerTrouble trouble = offsets.trouble();
     long byMs = nowMs - post.watchedForMs();
+    long seenMs = outages.lastSeenMs();
+    long keptFromMs = byMs - source.requireKafka().maxOutageMs();
+    if (keptFromMs > seenMs && trouble.noteLongAbsence(post.brokers(), seenMs, byMs)) {
+      boolean isSealed = overdue.untilMs() <= live.sealedUntilMs();
+      overdue = new LostTimes.Span(isSealed ? seenMs : overdue.fromMs(), keptFromMs);
+    }
     Optional<LostTimes.Span> gap = trouble.noteAnswer(post.brokers(), source, byMs);
     gap.ifPresent(it -> live.doubts().addGap(earliestDropMs(it, nowMs), it.untilMs()));
     if (!trouble.lasts() || gap.isPresent()) {
@@ -58,6 +67,11 @@ final class TopicWatch {
           trouble.lasts() ? trouble.sinceMs() : byMs, Math.min(post.answeredAfterMs(), nowMs));
     }
     update();
+  }
+
+  /** The time whose records may have had to wait for the brokers longer than producers do. */
+  LostTimes.Span overdue() {
+    return overdue;
   }
 
   /** A producer that was behind when an outage began may drop what it had kept from before. */

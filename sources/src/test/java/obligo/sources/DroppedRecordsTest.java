@@ -100,8 +100,47 @@ class DroppedRecordsTest {
     assertGapFrom100sTo(250_000);
   }
 
+  /** The producer kept a minute's records through an outage of 80 s. */
+  @ParameterizedTest(name = "seen: {0}, with an election: {1}, with a failover: {2}")
+  @CsvSource({
+    "true, false, false",
+    "true, false, true",
+    "false, true, false",
+    "false, true, true",
+    "false, false, false"
+  })
+  void aShortHoleIsAGapInALongOutageOfWhichThereIsASign(
+      boolean isSeen, boolean elects, boolean failsOver) {
+    begin(TOPIC);
+    readUntil(100_000, 1000);
+    if (isSeen) {
+      failUntil(180_000, Trouble.SILENCE);
+    } else {
+      node.restartAll(80_000, 0);
+    }
+    epochs += elects ? 1 : 0;
+    readUntil(node.nowMs + 2_000, 0);
+    if (failsOver) {
+      node.failOverFor(0);
+    }
+    writeTicks(120_000, node.nowMs);
+    readUntil(400_000, 1000);
+    assertGapFrom100sTo(isSeen || elects ? 120_000 : 0);
+  }
+
   @Test
-  void soIsOneInTheMiddleOfABacklog() {
+  void butNotSoLateInItThatProducersHaveKeptAll() {
+    begin(TOPIC);
+    readUntil(100_000, 1000);
+    failUntil(180_000, Trouble.SILENCE);
+    writeTicks(101_000, 140_000);
+    writeTicks(160_000, 180_000);
+    readUntil(400_000, 1000);
+    assertGapFrom100sTo(0);
+  }
+
+  @Test
+  void aLongHoleInTheMiddleOfABacklogIsAGap() {
     begin(TOPIC);
     node.restartAll(3_000_000, 0);
     writeTicks(61_000, 100_000);
