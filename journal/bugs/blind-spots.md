@@ -1,6 +1,6 @@
 # What a source cannot see breaks promises
 
-**Stated as [assumptions and costs](../../docs/promises.md#sources-and-kafka), which exact writers do not have.** Models that tested sources at e2d2d397 found these. No fix is possible for any of them. `BlindSpotsTest` shows the first three, and is expected to fail.
+**Stated as [assumptions and costs](../../docs/promises.md#sources-and-kafka), which exact writers do not have.** Models that tested sources at e2d2d397 found these. No fix is possible for any of them, except perhaps for [unseen compaction](#kafka), which is a known issue. `BlindSpotsTest` shows the first three, and is expected to fail.
 
 | what happens | promise | why no fix is possible | way round |
 | --- | --- | --- | --- |

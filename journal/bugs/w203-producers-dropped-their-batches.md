@@ -11,6 +11,8 @@
 - `BrokerTrouble`: the reader saw for longer than `max_outage` that producers could not write.
 - `PartitionHoles`: a partition whose `Rhythm` was steady has a hole of that length. It is the rule of HTTP writers, but needs no wait, since a producer sends in order. It also covers a power cut that takes the brokers and the cluster together, and a producer that is cut off alone.
 
+A shorter hole counts [within a long outage](../attacking-the-kafka-connector.md#what-broke).
+
 **Options.** These were weighed by reasoning.
 
 | option | why not |

@@ -23,7 +23,8 @@ final class PartitionHoles {
   private final List<LostTimes.Span> found = new ArrayList<>();
   private Rhythm rhythm;
 
-  PartitionHoles(Offsets offsets, int partition, Source.Kafka kafka, long latenessMs, LostTimes.Span overdue) {
+  PartitionHoles(
+      Offsets offsets, int partition, Source.Kafka kafka, long latenessMs, LostTimes.Span overdue) {
     this.offsets = offsets;
     this.overdue = overdue;
     rhythm = offsets.of(partition).rhythm();

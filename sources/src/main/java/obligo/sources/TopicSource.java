@@ -497,7 +497,11 @@ public final class TopicSource {
     private PartitionHoles holesUpTo(int index, long idleAtMs, long nowMs) {
       var holes =
           new PartitionHoles(
-              offsets, part.partition(), context.source().requireKafka(), live.latenessMs(), watch.overdue());
+              offsets,
+              part.partition(),
+              context.source().requireKafka(),
+              live.latenessMs(),
+              watch.overdue());
       for (int i = taken; i <= index && i < credible.known(); i++) {
         holes.wrote(credible.of(i), part.messages().get(i).timestampMs(), nowMs);
       }
