@@ -2,6 +2,7 @@ package obligo.testbed.conformance;
 
 import java.nio.file.Path;
 import java.util.List;
+import obligo.golden.TakesMinutes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -83,6 +84,7 @@ class StoredChangesTest {
     "level-8/grown, false",
     "level-8/grown, true"
   })
+  @TakesMinutes
   void storedStepsGoOnWithAnAddedFieldAndNode(String sample, boolean fromBackup) throws Exception {
     try (var cluster = SampledCluster.ofSample(sample, root)) {
       if (fromBackup) {
@@ -153,6 +155,7 @@ class StoredChangesTest {
         "level-7/lost-site-new",
         "level-8/lost-site"
       })
+  @TakesMinutes
   void theOtherSitesGoOnWithoutALostOne(String sample) throws Exception {
     try (var cluster = SampledCluster.ofSample(sample, root)) {
       cluster.reopen();
@@ -182,6 +185,7 @@ class StoredChangesTest {
         "level-7/lost-site-new",
         "level-8/lost-site"
       })
+  @TakesMinutes
   void aBackupFromBeforeTheLossBringsEverySiteBack(String sample) throws Exception {
     try (var cluster = SampledCluster.ofSample(sample, root)) {
       cluster.restore();

@@ -56,6 +56,7 @@ class StoredClustersTest {
     "level-8/replicated, replicated",
     "level-8/stored, replicated"
   })
+  @TakesMinutes
   void aClusterThatAReleaseWroteGoesOnToTheRightVerdicts(String name, String journal)
       throws Exception {
     unpack(name);
@@ -68,6 +69,7 @@ class StoredClustersTest {
     "level-1/local, local",
     "level-3/replicated, replicated"
   })
+  @TakesMinutes
   void soDoesOneThatIsKilledWhileItsOldInstancesAreTakenOver(String name, String journal)
       throws Exception {
     unpack(name);
