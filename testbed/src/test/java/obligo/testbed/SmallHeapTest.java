@@ -202,7 +202,9 @@ class SmallHeapTest {
     assertThat(apply("--abandon=hot")).isZero();
     await(() -> get("/v1/verdicts?rule=hot").lines().count() == 20_000);
     assertThat(get("/v1/verdicts?rule=hot&only=undecided")).contains("an operator abandoned");
-    assertThat(status().costly()).isEmpty();
+    // The change makes a neighbour's instances, which wait for the silent node, resume for a while.
+    assertThat(status().costly()).allMatch(each -> each.rule().equals("answered"));
+    await(() -> status().costly().isEmpty());
   }
 
   /**
