@@ -11,7 +11,7 @@ In each case a writer must also lose a post for good, or be locked out. The sour
 | A bad line is dropped, and another record has the very same time, as with whole seconds | A corrected line is known only by its time | Counting the records of that time |
 | By arrival, a token is revoked after a failover, before its writer has posted again | `TokenWatch` is kept only in memory, at the process that led | Saving a digest of each writer's token |
 
-**What was tried.** A trial saved each steady writer's longest pause in the position, and one more entry once the writer had been silent for too long. A hole of 40 s was then a gap with a failover after 3 s of it, and after 35 s, for named writers and for `"any"`.
+**What was tried.** [A trial](dropped-posts-with-no-gap.patch), whose last revision was not fully tested, saved each steady writer's longest pause in the position, and one more entry once the writer had been silent for too long. A hole of 40 s was then a gap with a failover after 3 s of it, and after 35 s, for named writers and for `"any"`.
 It changes a stored format, and came after this level's formats were fixed. It must also spare `CoverageTest.aLostWritersTimeIsWaitedForOrAGapUntilItIsBack`, whose hole is nearly all a gap already.
 
 **Test.** `DoubtsTest.soIsOneDuringWhichTheLeaderChanged` shows the first case, and is expected to fail. The others come from reading the code, and no test shows them.
