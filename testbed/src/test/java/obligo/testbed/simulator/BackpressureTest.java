@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import obligo.backtest.Budget;
+import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Verdict;
@@ -127,6 +128,17 @@ class BackpressureTest {
     cluster.idle(400);
 
     assertThat(cluster.hasRoom(A, requests(cluster, A))).isTrue();
+  }
+
+  @Test
+  @KnownBug(value = "silent and ahead", fails = "epochs saved in 20 s")
+  void aNodeThatFellSilentAheadOfALedgerDoesNotGetItRefusedEither() {
+    SmallCluster cluster = start("at a expect always[0,500] not ack(k == r.k) at b");
+    cluster.virtual.save(B, new Batch(0, 0, List.of(), Batch.End.SEAL, 450, false, false));
+
+    insist(cluster, 200, A);
+
+    assertThat(cluster.nextEpoch(A)).as("epochs saved in 20 s").isGreaterThan(150);
   }
 
   /** Its room holds a twentieth of what it would need to keep up over so slow a link. */
