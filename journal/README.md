@@ -65,6 +65,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Catch-up in the new core](catch-up-in-the-new-core.md)
 - [Clearing a backlog](clearing-a-backlog.md)
 - [A gate for ledgers](a-gate-for-ledgers.md)
+- [Attacks on stored instances, backlogs and the gate](attacks-on-stored-instances-and-backlogs.md)
 - [This core against the old one, on fresh workloads](one-core-against-the-old.md)
 - [Room for open instances](room-for-open-instances.md)
 - [Settling by what is owed](settling-by-what-is-owed.md)
