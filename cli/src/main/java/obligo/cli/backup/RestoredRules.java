@@ -84,10 +84,6 @@ final class RestoredRules {
     }
     if (witnesses.isEmpty() && given != null) {
       throw new BadInput(given + " holds neither a rule-history.json nor the control log's data");
-    } else if (witnesses.isEmpty()) {
-      System.err.println(
-          "Nothing at hand says whether the rules were changed after the newest backup. If they were,"
-              + " restore again with --rules PATH, or the events since then are judged by the old ones.");
     }
     if (given == null) {
       String newest = backups.names().getLast();
@@ -100,6 +96,11 @@ final class RestoredRules {
     for (Witness witness : witnesses) {
       longest = join(longest, ask(witness, ofBackup, first), witness);
     }
+    // Any witness may be out of date, and nothing in it shows that.
+    System.err.printf(
+        "The last version of the rules that was found is %d. If the old cluster had a later one,"
+            + " restore again with --rules PATH, or the events since then are judged by other rules.%n",
+        longest.rulebook().version());
     return longest;
   }
 

@@ -1,9 +1,12 @@
 package obligo.cli.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static obligo.cli.backup.BackupTest.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -65,6 +68,7 @@ class RestoredRulesTest {
       first = backUp();
       change("[0,2]", "[2,2]");
       var _ = backUp();
+      Files.copy(at("old/rule-history.json"), at("outdated"));
       change("[2,2]", "[1,2]");
       var _ = outcomes(old);
     }
@@ -76,6 +80,7 @@ class RestoredRulesTest {
     assertThat(versionAfter("--tokens", at("machine/secrets/tokens"))).isEqualTo(3);
     assertThat(versionAfter("--rules", history)).isEqualTo(3);
     assertThat(versionAfter("--rules", at("machine/data/log-1"))).isEqualTo(3);
+    assertThat(noticesOf("--rules", at("outdated"))).contains("found is 2", "had a later one");
 
     Files.writeString(
         history, Files.readString(history).replaceFirst("(\"history\".{40})", "$1AAAA"));
@@ -89,6 +94,18 @@ class RestoredRulesTest {
 
   private String refusalOf(Path rules) {
     return run("restore", at("backups"), "--data", at("refused"), "--free-ports", "--rules", rules);
+  }
+
+  private String noticesOf(Object... options) throws IOException {
+    PrintStream real = System.err;
+    var notices = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(notices, true, UTF_8));
+    try {
+      var _ = versionAfter(options);
+    } finally {
+      System.setErr(real);
+    }
+    return notices.toString(UTF_8);
   }
 
   private int versionAfter(Object... options) throws IOException {
