@@ -24,7 +24,7 @@ class MovingTest {
       cluster.stop("a");
       cluster.start("a");
 
-      cluster.awaitInStatus("is being moved");
+      cluster.awaitInStatus("the process a is being moved");
       assertThat(cluster.postToLeader("{'node':'a','epoch':1}").statusCode()).isEqualTo(200);
       assertThat(cluster.post("a", "{'node':'a','epoch':2}").statusCode()).isEqualTo(503);
       assertThat(setMoving(cluster, false)).isEqualTo(200);

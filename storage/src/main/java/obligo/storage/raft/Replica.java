@@ -117,7 +117,8 @@ public final class Replica implements AutoCloseable {
   public Optional<String> whyHalted() {
     if (peers.isAside()) {
       return Optional.of(
-          "this process is being moved, and has left its work to the other replicas. Start its successor, or run './obligo move' again if that was interrupted");
+          "the process %s is being moved, and has left its work to the other replicas. Start its successor, or run './obligo move' again if that was interrupted"
+              .formatted(peers.group().seats().get(peers.seat())));
     }
     return supervisor
         .absences()
