@@ -33,3 +33,14 @@ A stand-in takes 2 MiB, and leaves more to a fresh one. Instances that are open 
 **Tests.** `LostSiteTest.soIsOneThatItHadSealedBeforeTheLogHeardOfIt` was marked, and passes unchanged. `soAreALedgersEventsOfSeveralPagesAndOfAnOpenEpoch` is new.
 
 **Cost.** While the survivor is down too, what needs that node waits, and `status` says so.
+
+## A close that only the survivor had
+
+**How it showed.** A node saved its close, and its site was lost before the control log had recorded that. The stand-in's gap then went on for ever. The closed journal could not save it, so on the new machines it answered 503, and said that it had lost epochs.
+
+**Fix.** The survivor's page always has its close, and the stand-in records that before it takes the page. `LostSiteTest.aCloseThatOnlyASurvivingCopyHasIsKept` shows it, and `JournalTest` has a close whose epochs are all logged.
+
+## Still open
+
+A stand-in reads the survivor only from the first epoch that the log lacks, and takes all before it for a gap. So an instance that was open at the loss or at the end of a page, or that looks back into those epochs, is `undecided` though the survivor has its events. This is by reading, and has no marked test.
+A way round: replace the site's machines soon, and leave out `lose-site`.

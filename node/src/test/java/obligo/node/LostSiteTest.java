@@ -307,6 +307,39 @@ class LostSiteTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"seal", "more"})
+  void aCloseThatOnlyASurvivingCopyHasIsKept(String end) throws IOException {
+    var seats = Map.of("a", WEST, "b", List.of("b", "a", "c"));
+    try (LocalServers cluster =
+        inThreeSites(new LocalServers(folder, Settings.DEFAULT, RULES), seats).startAll()) {
+      askAt(cluster, "b", 0);
+      Await.until("the first is judged", () -> verdicts(cluster).size() == 1);
+      cluster.stopAtOnce(List.of("a", "log-1", "log-2"));
+      save(cluster, "{'node':'b','epoch':4}");
+      String close =
+          "{'node':'b','epoch':5,'end':'%s','close':true,'events':[{'type':'reply','id':1}]}"
+              .formatted(end);
+      Await.until(
+          "it is saved",
+          () -> cluster.post("b", close).body().contains("yet to record its close"));
+      cluster.stopAtOnce(List.of("b", "c", "log-0"));
+      OTHERS.forEach(cluster::start);
+      loseTheWest(cluster);
+      save(cluster, "{'node':'c','epoch':0,'through':19}");
+      askAt(cluster, "c", 20);
+      Await.until("b has a stand-in", () -> verdicts(cluster).size() == 2);
+
+      replaceTheWest(cluster, 1);
+      askAt(cluster, "c", 24);
+
+      assertThat(positionOf(cluster, "b")).isEqualTo(end.equals("seal") ? 6 : 5);
+      save(cluster, close);
+      Await.until("nothing waits for b", () -> verdicts(cluster).size() == 3);
+      assertThat(verdicts(cluster)).contains("c 24.0 undecided");
+    }
+  }
+
   private void assertThatASurvivorsLastMessageIsJudged(boolean isSealed) throws IOException {
     List<String> away = isSealed ? List.of("log-1", "log-2") : List.of();
     String source =

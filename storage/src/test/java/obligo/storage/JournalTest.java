@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
+import obligo.formats.BatchBytes;
 import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -57,6 +58,17 @@ class JournalTest {
         assertThat(outcomes.get(i).join()).isEqualTo(savedUpTo(i + 1));
       }
       assertHolds(cluster, 0, 0, 100);
+    }
+  }
+
+  @Test
+  void aSurvivorTellsOfItsCloseThoughAllItsEpochsAreLogged() throws IOException {
+    try (var cluster = Journals.cluster(root, 1).startAll()) {
+      var last = new Batch(0, 0, events(0, 3), Batch.End.SEAL, 0, false, true);
+      assertThat(send(cluster, List.of(last))).isEqualTo(savedUpTo(1));
+
+      assertThat(cluster.at(0).survivingBatches(1, 100))
+          .isEqualTo(BatchBytes.stored(Journals.SCHEMA).encode(Batch.closing(last.next())));
     }
   }
 

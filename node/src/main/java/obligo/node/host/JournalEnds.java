@@ -48,8 +48,9 @@ final class JournalEnds {
     this.transport = lost.sparing(transport);
   }
 
-  void recordClose(long epoch) {
-    var _ = record(new JournalEnd(node, JournalEnd.CLOSE, epoch));
+  /** Returns whether it is recorded. */
+  boolean recordClose(long epoch) {
+    return record(new JournalEnd(node, JournalEnd.CLOSE, epoch));
   }
 
   /** Completes once the close is recorded, which may be never. */

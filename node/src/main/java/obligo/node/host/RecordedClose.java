@@ -38,7 +38,7 @@ final class RecordedClose {
       return;
     }
     if (journal.savedHere().closed()) {
-      ends.recordClose(openEpoch());
+      var _ = ends.recordClose(openEpoch());
       var _ = tellWitnesses();
     } else if (replica.source().isEmpty()) {
       if (mayHaveLostIt() || journal.recovery().acceptedBefore() > 0) {

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import obligo.engine.Tuning;
 import obligo.engine.heap.ProcessHeap;
 import obligo.language.Rulebook;
+import obligo.model.Batch;
 import obligo.model.Position;
 import obligo.node.report.ProcessReport.Lead;
 import obligo.state.MemoryStateStore;
@@ -111,7 +112,7 @@ final class StandIn extends Replica {
     }
     long from = cluster.offset().external(unlogged);
     Optional<SurvivingEpochs.Page> page = own.surviving.from(from);
-    if (page.isEmpty()) {
+    if (page.isEmpty() || !recordAnyClose(page.get())) {
       return false;
     } else if (own.takenBefore.isEmpty()) {
       own.takenBefore = OptionalLong.of(own.journal.take(page.get().batches(), from));
@@ -122,6 +123,13 @@ final class StandIn extends Replica {
     isSpent = isLogged && !page.get().isLast();
     own.hasJudgedThem = isLogged && page.get().isLast();
     return own.hasJudgedThem;
+  }
+
+  /** A closed journal could never save a gap that went on beyond its close. */
+  private boolean recordAnyClose(SurvivingEpochs.Page page) {
+    return page.batches().stream()
+        .filter(Batch::close)
+        .allMatch(last -> ends.recordClose(cluster.offset().internal(last.next().epoch())));
   }
 
   /** Whether a fresh stand-in must take its place, to read on. */

@@ -207,7 +207,8 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
         command -> {
           byte[] bytes = command.bytes();
           Optional<JournalCommand.Reach> reach =
-              JournalCommand.reachOf(bytes).filter(it -> it.through() >= fromEpoch);
+              JournalCommand.reachOf(bytes)
+                  .filter(it -> it.through() >= fromEpoch || it.after().closed());
           if (reach.isEmpty()) {
             return true;
           }
@@ -215,6 +216,10 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
           out.writeRaw(bytes, start, bytes.length - start);
           return out.size() < enoughBytes || reach.get().after().next().offset() > 0;
         });
+    Frontier applied = savedHere();
+    if (out.size() == 0 && applied.closed()) {
+      codec.write(Batch.closing(applied.next()), out);
+    }
     return out.toByteArray();
   }
 
