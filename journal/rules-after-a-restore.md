@@ -24,10 +24,17 @@ A version starts after all that was granted when it was made, and a grant is nev
 `restore` asks all that it can find, where it looks for the old tokens. Versions are chained by their ids, so it takes the longest history, and refuses if two differ. It reads the replicas' own files, so this works for a cluster that an earlier release ran.
 The history is a snapshot of the control log, which spared a new format, and has a checksum and the log's incarnation.
 
-If no folder is at hand, it says so and goes on. To refuse would stop documented restores after the worst disasters, and gain nothing where no record is left.
+It cannot tell that a witness is out of date, so it always says which version is the last that it found, and goes on. To refuse would stop documented restores after the worst disasters, and gain nothing where no record is left.
 
 **A wrong guess.** We took the nodes of a version for a list of names. It has empty ones where the hubs' numbers lie, and the first test of an added node failed on that.
 
 **What differs all the same.** A version that abandons a rule takes effect when a partition hears of it, which is now at the start. So that rule's instances between the backup and the change are `undecided`. An added node gets a new process, on the machine with the fewest.
 
 **Tests.** `RestoredRulesTest`, and `BackupTest.aChangeThatIsAppliedAgainGivesTheSameVerdicts`, which was marked as failing.
+
+## Still open
+
+Neither has a marked test.
+
+- **An abandoned rule** gets `undecided` for instances that the events decide, and that had verdicts before the restore. To hold the abandonment back until its version starts would keep those. A way round: give `--without-later-rules`, and apply the change once the events have been sent again.
+- **Each partition logs the versions too,** and monitors hear of them, but `restore` reads only the control log's folders.

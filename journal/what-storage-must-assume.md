@@ -1,11 +1,11 @@
 # What storage must assume
 
 The README listed some losses as bugs that no design could avoid. Each is now [an assumption](../docs/faults.md#what-is-assumed). Most proofs give two runs that leave the same state in every process that still counts, and that need different answers.
-They show that the promise cannot be kept without the assumption. They do not show that Obligo loses as little as it might once the assumption fails; where it does not, that is said. The tests that show each case stay marked as expected to fail.
+They show that the promise cannot be kept without the assumption. They do not show that Obligo loses as little as it might once the assumption fails; where it does not, that is said, and the README lists a known issue. The tests that show each case stay marked as expected to fail.
 
 ## Two bad disks
 
-A set of three must go on while one replica is away (S13). So let C be away from some moment on.
+A set of three must go on while one replica is away, as [the manual promises](../docs/faults.md). So let C be away from some moment on.
 
 1. A and B save an entry, which is acknowledged. Before any other process hears of it, both disks go back to that moment.
 2. The entry is never sent, and A and B only restart.
@@ -18,7 +18,7 @@ Tests: `RecoveryBarrierTest` (`give-up-on-dead`, `two-bad-disks`), `TooManyFault
 ## A site with most of the copies
 
 A set that has two of its three seats in one site must go on while the third is away. Then all that holds a new entry is in that site. If the site is destroyed, no process elsewhere can tell that run from one in which the entry had other content. So nobody can give its verdicts, or serve them again.
-With fewer than three sites, some site has two seats. `--journal replicated` chooses that on purpose, to acknowledge without waiting for another site. What a surviving copy does have [is judged](bugs/a-surviving-copy-stranded-its-unsealed-events.md).
+With fewer than three sites, some site has two seats. `--journal replicated` chooses that on purpose, to acknowledge without waiting for another site. What a surviving copy does have [is judged, though not all of it](bugs/a-surviving-copy-stranded-its-unsealed-events.md#still-open).
 
 That `move` [cannot spread every old log](bugs/w52-a-lost-site.md#still-open) over three sites is not covered by this, and stays a known issue.
 
@@ -53,6 +53,8 @@ Tests: `TwoClustersTest`, `RestoreTest` (`U10`, `undone`).
 ## Later changes of the rules
 
 Two clusters that are equal up to a backup, and change a rule at different epochs afterwards, need different restores. If no record of the change is left, [the restore has the same input](bugs/a-rule-started-where-its-triggers-were-passed-over.md#restore-rules-since-fixed) for both.
+
+**Not shown to be the least.** `restore` [does not read every record](rules-after-a-restore.md#still-open) that may be left.
 
 ## A release that misreads the log
 

@@ -15,5 +15,5 @@ Known as one-commit. The model that [saved the second commit](../losing-a-site.m
 
 **Cost.** Verdicts take one more commit during a rolling upgrade, and at a leader that has not heard an absent seat since it started, until that is given up.
 
-**What is left** is [an assumption](../what-storage-must-assume.md#a-release-that-misreads-the-log). The checksum can be lost before it is committed: the leader's disk goes with it, or its successor dies too before it has written its own. If a seat is upgraded before any leader has committed again, and misreads just that entry, it serves another verdict.
+**What is left** is a known issue, and rests on [an assumption](../what-storage-must-assume.md#a-release-that-misreads-the-log). The checksum can be lost before it is committed: the leader's disk goes with it, or its successor dies too before it has written its own. If a seat is upgraded before any leader has committed again, and misreads just that entry, it serves another verdict.
 `LastEntryTest.aServedVerdictStandsThoughOnlyTheLeadersDiskHadTheChecksum` is marked for that. Only the first option closes it.

@@ -20,6 +20,8 @@ A model that tested the fix found that pledges took 21 s, and not the 15 that we
 
 **Cost.** If A is cut off or paused for over ten seconds, and C dies before A is back, A and B used to go on. They now wait for C or an operator, since C may be alive and hold the pledge. That too is two faults at once, and we expect it far less often than a restart. Version 5 of the replication protocol.
 
+A pause of only 8 s did it once, under 8,000 sales a second on full cores. The leader pledged 4.7 s after A had woken, since it had still had no answer, and C was killed before it could release the pledge. A and B were still waiting 70 s later. The pledges are as they were at 2ac8620d. No test has this timing.
+
 **What was done.** `status` and a ledger's 503, at either replica that runs, name the one that waits, the absent one and the ways out. To know that, a replica with no leader asks both others where they stand, five times a second.
 
 **Tests.** `RecoveryBarrierTest.withOneDeadARestartOfASecondDoesNotHaltTheGroup` restarts the second at once, and is expected to fail. `LongAbsenceTest` has the fix and its cost. `HaltedGroupTest` checks what is said.
