@@ -160,6 +160,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [An independent review of the code](outside-review.md)
 - [The manual](the-manual.md)
 - [Checking sums, sources and growth from outside](checking-sums-sources-and-growth.md)
+- [Checking restores, moves and surviving copies](checking-restores-moves-and-survivors.md)
 
 ## Runs and results
 

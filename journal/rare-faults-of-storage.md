@@ -53,7 +53,7 @@ These ran once each, with the seed 105175 and four cores, after the fixes of `mo
 | `move` | held. No ledger waited over 1.0 s for an acknowledgement |
 | `backup` | held |
 | `amnesia` | held |
-| `site-lost` | **failed** `undecided-in-time` and `on-time-again`, for 17 verdicts of the cluster's first epochs. They took up to 5.4 s where 5 are allowed, 30 s before the first fault, while 18 processes kept the cores 100% busy. No verdict was wrong or missing. The cause was not looked into, and the run was not repeated |
+| `site-lost` | **failed** `undecided-in-time` and `on-time-again`, for 17 verdicts of the cluster's first epochs. They took up to 5.4 s where 5 are allowed, 30 s before the first fault, while 18 processes kept the cores 100% busy. No verdict was wrong or missing. [Leads were handed back just then](checking-restores-moves-and-survivors.md#the-late-start-of-site-lost). The run was not repeated |
 
 An earlier start of `move` had by mistake one core for its eight processes. It never became healthy enough to make its move, and was stopped.
 No scenario has a surviving copy, or a change of the rules between a backup and its restore. Only the tests cover those.
