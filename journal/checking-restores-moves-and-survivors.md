@@ -31,6 +31,10 @@ All seven of [what storage must assume](what-storage-must-assume.md) show that t
 The other four leave a loss that some design could avoid, so each is a known issue again: what a survivor could still decide, what `accept-loss` gives up, the records that `restore` does not read, and the last entry before an upgrade.
 The argument about `curl` did not hold, since it can read a list of revocations. `LostSiteTest`'s changed test of a lost close demands more than before, and `two-bad-disks` only has a new name.
 
+## A test that asked inside a gap
+
+`LostSiteTest.theRestTrimAndRestartAndTheSitesSuccessorsGoOnAfterAGap` failed once on a busy machine. The gap of `a` had ended at epoch 117 and that of `b` at 128, and the test wanted `broken` for a trigger at 122 that reads `b`. Only `undecided` is right there. It now asks after both gaps, and demands the same.
+
 ## The late start of `site-lost`
 
 [That run](rare-faults-of-storage.md#fault-runs-after-the-later-fixes) was late for 17 verdicts. Its logs show that seat 1 first won all three partitions and the control log, and that all four handed their leads back within 1.2 s of each other, about as the load began, on full cores.

@@ -86,8 +86,11 @@ class LostSiteTest {
       int ofB = positionOnceAccepted(cluster, "b");
       assertThat(ofB).isGreaterThan(asked);
       int ofA = askAt(cluster, "a", positionOnceAccepted(cluster, "a"));
-      save(cluster, "{'node':'b','epoch':%d,'through':%d}".formatted(ofB, Math.max(ofA, ofB) + 9));
-      int last = askAt(cluster, "a", ofA + 4);
+      // Each partition's stand-in has ended its own gap, and that of b may be much the longer.
+      int afterBoth = Math.max(ofA + 5, ofB);
+      save(cluster, "{'node':'a','epoch':%d,'through':%d}".formatted(ofA + 4, afterBoth - 1));
+      save(cluster, "{'node':'b','epoch':%d,'through':%d}".formatted(ofB, afterBoth + 5));
+      int last = askAt(cluster, "a", afterBoth);
       Await.until("b is heard again", () -> verdicts(cluster).contains("a " + last + ".0 broken"));
       assertThat(verdicts(cluster)).hasSize(6).doesNotHaveDuplicates();
     }
@@ -321,8 +324,7 @@ class LostSiteTest {
           "{'node':'b','epoch':5,'end':'%s','close':true,'events':[{'type':'reply','id':1}]}"
               .formatted(end);
       Await.until(
-          "it is saved",
-          () -> cluster.post("b", close).body().contains("yet to record its close"));
+          "it is saved", () -> cluster.post("b", close).body().contains("yet to record its close"));
       cluster.stopAtOnce(List.of("b", "c", "log-0"));
       OTHERS.forEach(cluster::start);
       loseTheWest(cluster);

@@ -51,7 +51,8 @@ public interface Journal {
   /**
    * For the only replica that is left, whose whole log the next leader will commit: its batches
    * from that epoch on, one after another as they are stored. Once it has so many bytes, it stops
-   * at the end of an epoch. If it has closed, its last batches say so, however early that was. It waits for the disk.
+   * at the end of an epoch. If it has closed, its last batches say so, however early that was. It
+   * waits for the disk.
    */
   byte[] survivingBatches(long fromEpoch, int enoughBytes) throws IOException;
 
