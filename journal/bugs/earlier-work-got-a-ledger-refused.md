@@ -9,3 +9,6 @@ Found by `SilentLedgerTest`, which failed now and then on busy cores.
 **Fix.** Being held up clears the count at once. It also begins before the store is opened, since with only the first change one run in four still failed.
 
 **Tests.** `SilentLedgerTest`, unchanged, on one core.
+
+**That test no longer guards this.** Short instances now stay parked for ten minutes before they are stored, so it ages them first, and the work of parking is long over by then.
+A variant that leapt as soon as the monitor had opened them got 429. We take that for the monitor's own work, before the other node counted as absent, but did not prove it. To count parked instances as holding the monitor up did not change it. A strict test needs to see when parking begins, which nothing shows from outside.

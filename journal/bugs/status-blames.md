@@ -13,3 +13,5 @@ Found by the model that [attacked the durable path](h70-attacks-on-the-durable-p
 **Cost.** None.
 
 **Still open.** `status` names the right node and rule, but counts only a few thousand of the stored instances that wait. Whether one waits shows only in its row, and to read millions for each `status` would stall the monitor. `allThatWaitForASilentNodeAreCounted` is expected to fail.
+
+**Also open.** Just after a change of the rules, `status` can briefly call a rule costly whose very many instances only wait for a silent node. It was seen once, on busy cores, and no test shows it.

@@ -24,12 +24,16 @@ import obligo.node.report.ReportJson;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Legal input that used to fill a heap or stall a node, on real processes with 128 MiB each. */
 @Timeout(180)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class SmallHeapTest {
   private static final String KEPT_RULES =
       """
@@ -99,7 +103,9 @@ class SmallHeapTest {
     up.waitFor();
   }
 
+  /** It comes last, since its instances stay open in the cluster that these tests share. */
   @Test
+  @Order(Integer.MAX_VALUE)
   void aSilentLedgerFillsNoHeapAndCausesNoRefusal() throws Exception {
     long total = 0;
     for (; total < 800_000; total += 10_000) {
@@ -202,9 +208,7 @@ class SmallHeapTest {
     assertThat(apply("--abandon=hot")).isZero();
     await(() -> get("/v1/verdicts?rule=hot").lines().count() == 20_000);
     assertThat(get("/v1/verdicts?rule=hot&only=undecided")).contains("an operator abandoned");
-    // The change makes a neighbour's instances, which wait for the silent node, resume for a while.
-    assertThat(status().costly()).allMatch(each -> each.rule().equals("answered"));
-    await(() -> status().costly().isEmpty());
+    assertThat(status().costly()).isEmpty();
   }
 
   /**
