@@ -2,7 +2,8 @@
 
 ## The question
 
-The old core is deleted, so this one should be no later and send no more, both healthy and overloaded. **It misses that.** Healthy, it is sooner, but sends more on nine workloads of ten. Overloaded, its slowest verdicts are later.
+The old core is deleted, so this one should be no later and send no more, both healthy and overloaded. **It misses that.** Healthy in the simulator, it is sooner, but sends more on nine workloads of ten. Overloaded, its slowest verdicts are later.
+[On real processes](#on-real-processes) it uses fewer cores and sends more bytes, and is sooner on one workload of two.
 
 ## The runs
 
@@ -60,7 +61,50 @@ Its busiest node is charged 1.5 to 2.3 times the old core's, against 1.5 for all
 
 We had guessed that late owners made hubs close and reopen rendezvous, as they once did on the old core. The last trial mends that, but gained under 3%, and shortened the longest delay on one seed. So none was kept: the thresholds are near their best, and the gap is in the design.
 
+## On real processes
+
+The simulator only prices work, so we also ran both cores healthy, in real time. "Old" is `2ac8620d` and "this" is `6cb1e9d4`, each with its default settings.
+They took turns, old first, three times each, on a virtual machine of 32 AMD EPYC cores that ran nothing else. No round was thrown away. Each turn ran both workloads, on seeds that nothing was tuned on:
+
+```sh
+./obligo bench --nodes 40 --rate 200000 --rules 5000 --seconds 30 --seed 73411 --report meridian.json
+./obligo bench --folder random --report random.json
+```
+
+The folder is seed 73412 of `random`, with 16 nodes, 40,000 events a second, 500 rules and 240 epochs. The figures leave out the first 40 epochs, and the rows are in the order run.
+**In all twelve runs, `wrong` was 0 and `failures` was empty.** A run has 17.8 million verdicts on Meridian, and 675,345 on `random`.
+
+| workload | core | late | delay in ms: median, 99th percentile, longest | cores | bytes an event | `byte_share` | `total_share` | `message_share` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Meridian | old | 0 | 124, 272, 390 | 8.63 | 2.79 | 5.63% | 111.7% | 2.42% |
+| | this | **5** | 103, 230, **525** | 7.43 | 2.95 | 5.97% | 111.8% | 2.17% |
+| | old | 0 | 120, 262, 445 | 8.06 | 2.77 | 5.60% | 111.7% | 2.44% |
+| | this | 0 | 101, 229, 377 | 7.22 | 2.90 | 5.86% | 111.6% | 2.16% |
+| | old | 0 | 117, 268, 363 | 7.99 | 2.78 | 5.61% | 111.7% | 2.42% |
+| | this | 0 | 102, 237, 397 | 7.28 | 2.89 | 5.84% | 111.6% | 2.16% |
+| `random` | old | 0 | 166, 283, 362 | 6.20 | 8.36 | 20.96% | 154.6% | 6.24% |
+| | this | 0 | 192, 303, 327 | 5.06 | 9.64 | 24.17% | 154.4% | 5.57% |
+| | old | 0 | 166, 269, 356 | 5.53 | 8.27 | 20.75% | 154.3% | 6.11% |
+| | this | 0 | 190, 303, 323 | 4.97 | 9.69 | 24.32% | 154.5% | 5.60% |
+| | old | 0 | 165, 288, 346 | 5.74 | 8.21 | 20.59% | 154.2% | 6.25% |
+| | this | 0 | 192, 302, 328 | 4.98 | 9.65 | 24.20% | 154.4% | 5.56% |
+
+Each change below is between the medians of three runs, and in each the two cores' ranges do not overlap.
+
+| this against old | median delay | 99th percentile | cores | monitoring bytes | messages |
+| --- | --- | --- | --- | --- | --- |
+| Meridian | 15% less | 14% less | 10% fewer | **4% more** | 11% fewer |
+| `random` | **16% more** | **7% more** | 13% fewer | **17% more** | 11% fewer |
+
+So this core is cheaper on a real processor, though the simulator charges it more, and it does send more bytes. With the copies between replicas, the traffic is the same.
+The simulator's lower median on `random` did not hold here. The seed and the size differ too, and we have not looked for the cause.
+
+- **Five verdicts of 15.8 million took over 500 ms** in this core's first run of Meridian, though no fault was made. We do not know why.
+- The machine's host has other tenants. In the six turns, its cores waited 197, 42, 18, 24, 17 and 8 s in all for the host's. So the first turn, the old core's dearest, was the most disturbed.
+- On `random`, the delays and `late` are of a sample of 5,109 verdicts, so its longest delays say little.
+- This is one seed of each workload, over loopback, and says nothing of overload.
+
 ## What to try next
 
 - A hub fetches an event's fields once, and tests all the obligations about its key itself. That aims at the 4.5 bytes of 9101. [To feed the fields](bytes-of-the-new-core.md#what-failed) has failed before.
-- Refit the simulator's prices, or make this comparison on real processes.
+- Refit the simulator's prices, or compare the cores under overload on real processes.
