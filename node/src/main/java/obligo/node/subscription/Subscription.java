@@ -192,7 +192,7 @@ public final class Subscription implements AutoCloseable {
       if (failure instanceof CursorRefused refused) {
         return new VerdictFrame.Refusal(String.valueOf(refused.getMessage()));
       }
-      requireNoFailure();
+      requireNoFailureButARefusal();
       VerdictFrame news = beginnings.isEmpty() ? silences.poll() : beginnings.remove();
       if (news != null) {
         return news;
@@ -201,9 +201,8 @@ public final class Subscription implements AutoCloseable {
           Optional.ofNullable(queue.poll(VerdictFrame.KEEP_ALIVE_MILLIS, TimeUnit.MILLISECONDS))
               .orElse(KEEP_ALIVE);
       VerdictFrame frame = queued.frame();
-      if (!(failure instanceof CursorRefused)) {
-        requireNoFailure(); // The frame may come after a loss that was noted during the wait.
-      }
+      // The frame may come after a loss that was noted during the wait.
+      requireNoFailureButARefusal();
       if (frame instanceof VerdictFrame.Verdicts verdicts && !beginnings.isEmpty()) {
         // Its partition may have joined during the wait, and a beginning must not come second.
         beginnings.removeIf(beginning -> beginning.partition() == verdicts.partition());
@@ -270,6 +269,14 @@ public final class Subscription implements AutoCloseable {
   private void requireNoFailure() throws IOException {
     Exception cause = failure;
     if (cause != null) {
+      throw rethrown(cause);
+    }
+  }
+
+  /** A refusal may come at any moment, and must be sent as a frame. */
+  private void requireNoFailureButARefusal() throws IOException {
+    Exception cause = failure;
+    if (cause != null && !(cause instanceof CursorRefused)) {
       throw rethrown(cause);
     }
   }
