@@ -86,6 +86,7 @@ final class SinkTopics {
       try {
         return describe(name);
       } catch (UnknownTopicOrPartitionException _) {
+        // This broker has yet to hear of it. The last try throws.
         Thread.sleep(BETWEEN_TRIES_MS);
       }
     }
