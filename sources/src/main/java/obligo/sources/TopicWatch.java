@@ -47,7 +47,11 @@ final class TopicWatch {
       return false;
     }
     boolean areAllSteady = offsets.rhythms().allMatch(Rhythm::isSteady);
-    return offsets.trouble().note(trouble, areAllSteady, source, outages.lastSeenMs(), nowMs);
+    // A successor begins from the time that was watched, which the waits for producers hold back.
+    // But the brokers were open when they took the newest record of every partition.
+    long writtenMs = offsets.rhythms().mapToLong(Rhythm::reachedMs).min().orElse(0);
+    long seenMs = Math.max(outages.lastSeenMs(), Math.min(writtenMs, nowMs));
+    return offsets.trouble().note(trouble, areAllSteady, source, seenMs, nowMs);
   }
 
   /** Producers may be stuck at a deposed leader, so that is an outage until it has become a gap. */

@@ -66,6 +66,23 @@ class DroppedRecordsTest {
     assertGapFrom100sTo(250_000);
   }
 
+  @Test
+  void butTakesNoTimeForAnOutageInWhichItsPredecessorOnlyWaitedForProducers() {
+    begin(TOPIC);
+    readUntil(100_000, 1000);
+    failUntil(115_000, Trouble.SILENCE);
+    writeTicks(101_000, 115_000);
+    readUntil(130_000, 1000);
+
+    node.failOverFor(12_000);
+    failUntil(156_000, Trouble.SILENCE);
+    writeTicks(131_000, 156_000);
+    epochs++;
+    readUntil(400_000, 1000);
+
+    assertGapFrom100sTo(0);
+  }
+
   @ParameterizedTest(name = "open for {0} s")
   @CsvSource({"2, 170000", "20, 0"})
   void twoOutagesAreOneIfProducersMayHaveMissedTheTimeBetween(long seconds, long gapUntilMs) {
