@@ -30,3 +30,19 @@ Twice we [waited](the-choice-of-core.md) for the new core to be nowhere worse, a
 A process's count of `obligations` was always 0 on the new core, since only the old one called the counter. It now counts the rows that an owner asks.
 
 The simulator's modes named `rendezvous` force none, since no setting does. They differ from the others only in their rules.
+
+## The checks afterwards
+
+All ran on one machine of 32 cores, which was full throughout.
+
+| check | commit | result |
+| --- | --- | --- |
+| 20,000 fresh seeds of the simulator's usual mix, from 6620000000 | `56bcd4d3` | every invariant held, over 10 million verdicts |
+| the 106 reproductions of losses and wrong answers, with H201, H202, P201 and P202 | `6cb1e9d4` | 102 passed |
+| W2, W19 and one of W153 among them | | cannot run, since they need the old core. [Tests](tests-that-went-with-the-old-core.md) have their cases |
+| W51, with replicated journals | | **could not set up**: it took 439 s, and a sync that was to fail was never made. That suggests that the journal took no batches for minutes. Its logs were not kept, and the cause is unknown. It then passed once at `28d91ff6` on quiet cores, as did `2ac8620d` |
+| 14 reproductions of H1 to H10 | `6cb1e9d4` | 13 passed. One of H5 killed nothing, but ran out of time with 99% of its holds sent |
+| the other reproductions of stops, attacks and delays | | not run |
+
+`SourceJournalTest.aPostIsKeptWhileItsStamp…` failed once on full cores, when its replica lost the lead during a save. We did not find out why it did.
+[The comparison with the old core](one-core-against-the-old.md) has the timings.
