@@ -26,6 +26,8 @@ class SourceJournalTest {
   void aPostIsKeptWhileItsStampOrItsEpochsAreNeededAndReachesAnEmptyReplica() throws IOException {
     var late = List.of(new DelayedEvent(100, FAR, null));
     try (var cluster = Journals.cluster(root, 3).startAll()) {
+      // Another seat would hand the lead back in the middle of a save, and these are not retried.
+      await("the first seat leads", () -> cluster.leader() == 0);
       assertThat(Journals.position(cluster)).isEqualTo(Journals.savedUpTo(0));
       sealUntil(cluster, 0, () -> next == 60);
       assertThat(Journals.position(cluster)).isEqualTo(Journals.savedUpTo(60));
