@@ -44,5 +44,6 @@ All ran on one machine of 32 cores, which was full throughout.
 | 14 reproductions of H1 to H10 | `6cb1e9d4` | 13 passed. One of H5 killed nothing, but ran out of time with 99% of its holds sent |
 | the other reproductions of stops, attacks and delays | | not run |
 
-`SourceJournalTest.aPostIsKeptWhileItsStamp…` failed once on full cores, when its replica lost the lead during a save. We did not find out why it did.
+`SourceJournalTest.aPostIsKeptWhileItsStamp…` failed twice on full cores, when its replica gave up the lead during a save. We take that for the lead going back to the first seat, for which the test now waits before it begins.
+`LostJournalTest.aSourceThatMayHaveLostEpochs…` failed once. A writer heard that the journal was unchecked only until its monitor led, and after that only that the control log was away. It now hears the former throughout.
 [The comparison with the old core](one-core-against-the-old.md) has the timings.

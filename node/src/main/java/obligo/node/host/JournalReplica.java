@@ -391,6 +391,11 @@ public final class JournalReplica extends Replica {
     return review().refusal().map(this::unavailable).orElseGet(journal::position);
   }
 
+  /** Why it saves nothing for now, if its state says so. */
+  public Optional<String> whyRefusing() {
+    return review().refusal().map(why -> name() + ": " + why);
+  }
+
   private CompletableFuture<Outcome> unavailable(String why) {
     return CompletableFuture.completedFuture(new Outcome.Unavailable(name() + ": " + why));
   }

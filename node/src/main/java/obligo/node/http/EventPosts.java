@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 import obligo.formats.Json;
 import obligo.model.BadInput;
 import obligo.node.host.Host;
+import obligo.node.host.JournalReplica;
 import obligo.node.host.NodeSource;
 import obligo.node.report.ReportJson;
 import obligo.node.security.Grant;
@@ -142,7 +143,8 @@ final class EventPosts {
 
   private void saveHere(Request request, int node) throws IOException {
     long startNanos = System.nanoTime();
-    NodeSource source = ingest.requireLead(request, node).source().orElseThrow();
+    JournalReplica journal = ingest.requireLead(request, node);
+    NodeSource source = journal.source().orElseThrow();
     NodeSource.Answer answer;
     try (NodeSource.Arrival arrival = source.arrive()) {
       String sender = LiveSource.NO_WRITER;
@@ -158,6 +160,10 @@ final class EventPosts {
         answer = arrival.save(post);
       } catch (IOException | RuntimeException refusal) {
         source.refused(sender, reasonOf(refusal), salvage(request, node, refusal));
+        if (refusal instanceof Problem problem && problem.status() == 503) {
+          // A journal that takes nothing is the deeper cause, which the writer should hear.
+          throw journal.whyRefusing().map(Problem::unavailable).orElse(problem);
+        }
         throw refusal;
       }
     }
