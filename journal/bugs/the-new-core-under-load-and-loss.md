@@ -7,3 +7,8 @@
 **Cause.** The seed draws tiny limits, under which the run outlasts the simulator's patience. [Given longer, every verdict comes](../two-checks-that-the-new-core-is-too-slow-for.md).
 
 **Test.** `SimulatorTest.faultsUnderLoadCostNoVerdictEither` draws fresh seeds, and may fail on the new core by missing verdicts or by a run of over five minutes, as with seed 957863912149. A wrong verdict still fails the build.
+
+## A starved seed that does not end
+
+`./obligo simulate --mode starved --seed 882862252772` ran for over 300 s when `HostileInputTest` drew it, so that test can fail on fresh seeds. `2ac8620d` with this core had not finished it after 40 s either.
+Eleven of 14 samples of its stack were in `Paths.holders`, which `InstanceRoom.review` calls at each step. It probably walks jobs that eviction has emptied, since `Jobs` drops those only now and then. Dropping them sooner was not tried.
