@@ -8,7 +8,9 @@
 
 **Test.** `SimulatorTest.faultsUnderLoadCostNoVerdictEither` draws fresh seeds, and may fail on the new core by missing verdicts or by a run of over five minutes, as with seed 957863912149. A wrong verdict still fails the build.
 
-## A starved seed that does not end
+## A starved seed that did not end
 
-`./obligo simulate --mode starved --seed 882862252772` ran for over 300 s when `HostileInputTest` drew it, so that test can fail on fresh seeds. `2ac8620d` with this core had not finished it after 40 s either.
-Eleven of 14 samples of its stack were in `Paths.holders`, which `InstanceRoom.review` calls at each step. It probably walks jobs that eviction has emptied, since `Jobs` drops those only now and then. Dropping them sooner was not tried.
+**Fixed.** `./obligo simulate --mode starved --seed 882862252772` ran for over 300 s when `HostileInputTest` drew it. Most samples of its stack were in `Paths.holders`, so we guessed at jobs that had emptied and were not dropped.
+
+That was only the symptom. A rule with two large instances counted as heavy, and was evicted. With none left it counted as light, so it was given the room that is kept for light rules, opened the same two, and was evicted again in the same instant.
+A real monitor would have spun, and sent each question and its cancellation every time. A rule that was evicted now counts as heavy until the room has gone 2 s without an eviction. The seed takes 5 s: `HostileInputTest.aRuleThatWasJustEvictedDoesNotTakeTheRoomThatIsLeftToOthers`.

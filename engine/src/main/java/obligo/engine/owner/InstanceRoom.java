@@ -3,8 +3,10 @@ package obligo.engine.owner;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -52,6 +54,9 @@ public final class InstanceRoom {
   private long countedAtMs;
   private long evictedAtMs = Long.MIN_VALUE;
   private boolean hasJustEvicted;
+
+  /** Those that have just lost instances hold little for that reason alone. */
+  private final Set<Rule> evictedRules = new HashSet<>();
 
   /** Its share may change, as when the process comes to lead another node. */
   public InstanceRoom(LongSupplier share) {
@@ -124,8 +129,9 @@ public final class InstanceRoom {
   public boolean admit(int version, int rule) {
     long more = INSTANCE_BYTES;
     if (isShort()) {
-      Use use = uses.computeIfAbsent(new Rule(version, rule), _ -> new Use());
-      if (use.instances > 0 && use.bytes >= freeFor(use)) {
+      var own = new Rule(version, rule);
+      Use use = uses.computeIfAbsent(own, _ -> new Use());
+      if (use.instances > 0 && use.bytes >= freeFor(own, use)) {
         return false;
       }
       more = use.bytesEach;
@@ -142,11 +148,12 @@ public final class InstanceRoom {
     Use use = uses.get(rule);
     return use == null
         || (use.instances == 0 && !hasJustEvicted)
-        || Math.max(use.bytesEach, use.bytes + use.bytes / 2) < freeFor(use);
+        || Math.max(use.bytesEach, use.bytes + use.bytes / 2) < freeFor(rule, use);
   }
 
-  private long freeFor(Use use) {
-    return limit - bytes - (isHeavy(use) ? limit / RESERVED_PART : 0);
+  private long freeFor(Rule rule, Use use) {
+    boolean leavesSome = isHeavy(use) || evictedRules.contains(rule);
+    return limit - bytes - (leavesSome ? limit / RESERVED_PART : 0);
   }
 
   private boolean isHeavy(Use use) {
@@ -172,6 +179,9 @@ public final class InstanceRoom {
     long left = instances - holders.stream().mapToLong(InstanceHolder::open).sum();
     long oldByMs = nowMs - ageMs;
     hasJustEvicted = evictedAtMs > oldByMs;
+    if (!hasJustEvicted) {
+      evictedRules.clear();
+    }
     long fewLeft = countedAtMs <= oldByMs ? 0 : instances / STALE_PART;
     if (limit == limitNow() && left <= fewLeft && !hasGrownMuch()) {
       return;
@@ -227,6 +237,7 @@ public final class InstanceRoom {
             .toList()) {
       if (excess > 0) {
         excess -= bytesOf(largest);
+        largest.forEachOpen((rule, _) -> evictedRules.add(new Rule(largest.version(), rule)));
         largest.evict(InstanceState.HELD, evicted);
       }
     }

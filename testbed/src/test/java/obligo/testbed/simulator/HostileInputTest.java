@@ -105,6 +105,15 @@ class HostileInputTest {
     assertThat(Simulation.run(946, Mode.STARVED).violations()).isEmpty();
   }
 
+  /**
+   * In this run a rule was evicted, then seemed light, and was opened again in the same instant.
+   */
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aRuleThatWasJustEvictedDoesNotTakeTheRoomThatIsLeftToOthers() {
+    assertThat(Simulation.run(882_862_252_772L, Mode.STARVED).violations()).isEmpty();
+  }
+
   private void assertAttacksFail(Attack... attacks) {
     Stream.of(attacks)
         .parallel()
