@@ -11,13 +11,19 @@ import obligo.engine.Monitor;
  * @param nanosPerByte for each byte of those packets
  * @param linkMbits how many megabits a second the link sends, headers included
  * @param queueBytes how much may wait for the link. A packet that finds more waiting is lost
+ * @param coldNanos so much of the work of a monitor that takes over lasts {@link #COLD_SLOWNESS}
+ *     times as long
  */
 public record Capacity(
     double nanosPerWork,
     double nanosPerPacket,
     double nanosPerByte,
     double linkMbits,
-    long queueBytes) {
+    long queueBytes,
+    long coldNanos) {
+  /** How many times as long a process takes over code that it has yet to compile. */
+  public static final int COLD_SLOWNESS = 5;
+
   /** Neither computing nor sending takes time. */
   public static final Capacity UNLIMITED =
       new Capacity(0, 0, 0, Double.POSITIVE_INFINITY, Long.MAX_VALUE);
@@ -28,14 +34,32 @@ public record Capacity(
    */
   public static final Capacity ONE_CORE = new Capacity(1_500, 30_000, 100, 200, 8 << 20);
 
+  /** The same with the prices and the cold start of journal/a-harsher-simulator.md. */
+  public static final Capacity MEASURED = new Capacity(600, 70_000, 200, 200, 8 << 20, 500_000_000);
+
+  /** For a monitor that is warm from its start. */
+  public Capacity(
+      double nanosPerWork,
+      double nanosPerPacket,
+      double nanosPerByte,
+      double linkMbits,
+      long queueBytes) {
+    this(nanosPerWork, nanosPerPacket, nanosPerByte, linkMbits, queueBytes, 0);
+  }
+
   /** The same link, with a processor that is so many times as fast. */
   public Capacity withCores(double cores) {
     return new Capacity(
-        nanosPerWork / cores, nanosPerPacket / cores, nanosPerByte / cores, linkMbits, queueBytes);
+        nanosPerWork / cores,
+        nanosPerPacket / cores,
+        nanosPerByte / cores,
+        linkMbits,
+        queueBytes,
+        (long) (coldNanos / cores));
   }
 
   public Capacity withLinkMbits(double mbits) {
-    return new Capacity(nanosPerWork, nanosPerPacket, nanosPerByte, mbits, queueBytes);
+    return new Capacity(nanosPerWork, nanosPerPacket, nanosPerByte, mbits, queueBytes, coldNanos);
   }
 
   long processingNanos(long work, long packets, long bytes) {

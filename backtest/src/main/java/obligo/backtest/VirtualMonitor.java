@@ -54,6 +54,7 @@ public final class VirtualMonitor {
   private boolean inTurn;
   private boolean wokenInTurn;
   private long workCharged;
+  private long coldNanosLeft;
   private long packetsInTurn;
   private long bytesInTurn;
   private long droppedPackets;
@@ -74,6 +75,7 @@ public final class VirtualMonitor {
     this.stopwatch = stopwatch;
     this.clock = conditions.clockOf(address);
     this.capacity = conditions.capacityOf(address);
+    this.coldNanosLeft = term == 0 ? 0 : capacity.coldNanos();
     this.overheadBytes = conditions.overheadBytes();
     this.whenReady = whenReady;
     this.monitor = newMonitor.apply(this);
@@ -222,11 +224,13 @@ public final class VirtualMonitor {
 
   private long takeCharge() {
     long work = monitor.workDone() - workCharged;
-    long nanos = slowness * capacity.processingNanos(work, packetsInTurn, bytesInTurn);
+    long warmNanos = capacity.processingNanos(work, packetsInTurn, bytesInTurn);
+    long cold = Math.min(coldNanosLeft, warmNanos);
+    coldNanosLeft -= cold;
     workCharged += work;
     packetsInTurn = 0;
     bytesInTurn = 0;
-    return nanos;
+    return slowness * (warmNanos + (Capacity.COLD_SLOWNESS - 1) * cold);
   }
 
   private void endTurn(long dueMs) {

@@ -4,6 +4,7 @@ import static obligo.testbed.workload.Sizing.EPOCHS_PER_SECOND;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import obligo.backtest.Capacity;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualMonitor;
 import obligo.backtest.VirtualTime;
@@ -30,8 +31,6 @@ public record Disturbance(Kind kind, int second, int seconds, List<String> targe
     /** Monitors take five times as long over everything, as new processes do until compiled. */
     SLOWDOWN
   }
-
-  private static final int SLOWNESS = 5;
 
   int firstEpoch() {
     return second * EPOCHS_PER_SECOND;
@@ -67,7 +66,7 @@ public record Disturbance(Kind kind, int second, int seconds, List<String> targe
     if (kind == Kind.PAUSE) {
       leader.pause(seconds * 1000L);
     } else if (kind == Kind.SLOWDOWN) {
-      leader.slowDown(SLOWNESS, seconds * 1000L);
+      leader.slowDown(Capacity.COLD_SLOWNESS, seconds * 1000L);
     } else if (kind == Kind.LOSS) {
       leader.stop();
       if (cluster.plan().layout().isHub(participant)) {

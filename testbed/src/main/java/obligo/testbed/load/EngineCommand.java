@@ -70,7 +70,8 @@ public final class EngineCommand implements Subcommand {
     int seconds = s.seconds() + warmupSeconds - LEAST_WARMUP_SECONDS;
     var longer = new Sizing(s.variant(), s.nodes(), s.rate(), s.rules(), seconds, s.seed());
     Load load = new MeridianLoad(longer, strain);
-    var run = new LoadRun(load, Settings.DEFAULT, Capacity.UNLIMITED, /* parallel= */ false);
+    var run =
+        new LoadRun(load, Settings.DEFAULT, Capacity.UNLIMITED, Disks.EVEN, /* parallel= */ false);
     run.run(warmupSeconds, _ -> {});
     double events = run.baseline().events();
     long clusterNanos = run.clusterNanos();

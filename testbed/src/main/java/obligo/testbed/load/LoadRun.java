@@ -17,10 +17,12 @@ import obligo.backtest.VirtualTime;
 import obligo.cli.traffic.Floorplan;
 import obligo.cli.traffic.MeteredNetwork;
 import obligo.cli.traffic.Sites;
+import obligo.control.JournalEnd;
 import obligo.engine.Monitor;
 import obligo.formats.BatchBytes;
 import obligo.model.Batch;
 import obligo.model.Layout;
+import obligo.model.Position;
 import obligo.node.baseline.Baseline;
 import obligo.node.deployment.Settings;
 import obligo.node.report.ObligationCounts;
@@ -61,7 +63,9 @@ final class LoadRun {
   private final VirtualTime time = new VirtualTime();
   private final MeteredNetwork meter;
   private final VirtualCluster cluster;
+  private final Disks disks;
   private final SplittableRandom saveTimes;
+  private final long[] lastSavedMs;
   private final BatchBytes codec;
   private final CpuUsage cpu;
   private final long[] events;
@@ -72,7 +76,7 @@ final class LoadRun {
   private ObligationCounts obligations = ObligationCounts.ZERO;
   private long clusterNanos;
 
-  LoadRun(Load load, Settings settings, Capacity capacity, boolean parallel) {
+  LoadRun(Load load, Settings settings, Capacity capacity, Disks disks, boolean parallel) {
     Floorplan floorplan = load.floorplan();
     this.load = load;
     this.layout = floorplan.layout();
@@ -84,6 +88,8 @@ final class LoadRun {
             time,
             meter,
             load.subscriber(() -> time.nowMs() + Sites.SERVE_MS - START_MS));
+    this.disks = disks;
+    this.lastSavedMs = new long[layout.nodes()];
     this.saveTimes = new SplittableRandom(load.seed());
     this.codec = new BatchBytes(load.rules().schema(), layout.nodes());
     this.cpu = CpuUsage.none(layout.participants());
@@ -157,9 +163,11 @@ final class LoadRun {
         events[node] += sent.get(node).baseline().events();
         events[layout.hubOf(node)] += sent.get(node).baseline().events();
       }
-      long saveMs = Sites.saveMs(saveTimes);
-      time.after(
-          saveMs, () -> sent.get(node).batches().forEach(batch -> cluster.save(node, batch)));
+      // A journal saves in order, so a slow save holds up the next.
+      lastSavedMs[node] = Math.max(lastSavedMs[node] + 1, time.nowMs() + disks.saveMs(saveTimes));
+      time.at(
+          lastSavedMs[node],
+          () -> sent.get(node).batches().forEach(batch -> cluster.save(node, batch)));
     }
     long startNanos = System.nanoTime();
     cluster.runFor(EPOCH_MS);
@@ -174,14 +182,18 @@ final class LoadRun {
    */
   void finish() {
     cluster.runFor((long) EPOCHS_BEFORE_CLOSING * EPOCH_MS);
-    nodes()
-        .filter(node -> !cluster.journal(node).closed())
-        .forEach(node -> cluster.save(node, Batch.closing(cluster.journal(node).position())));
+    nodes().filter(node -> !cluster.journal(node).closed()).forEach(this::close);
     var completion = new Completion(cluster);
     for (int waited = 0; waited < MOST_EPOCHS_TO_FINISH && !completion.reached(); waited++) {
       cluster.runFor(EPOCH_MS);
       load.catchUp();
     }
+  }
+
+  private void close(int node) {
+    Position end = cluster.journal(node).position();
+    cluster.save(node, Batch.closing(end));
+    cluster.control().endJournal(new JournalEnd(node, JournalEnd.CLOSE, end.epoch()));
   }
 
   Layout layout() {

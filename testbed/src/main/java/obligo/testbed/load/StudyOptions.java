@@ -45,7 +45,13 @@ public final class StudyOptions {
       names = "--link-mbits",
       paramLabel = "N",
       description = "With a workload: what each monitor can send. Default: ${DEFAULT-VALUE}.")
-  double linkMbits = Capacity.ONE_CORE.linkMbits();
+  double linkMbits = Capacity.MEASURED.linkMbits();
+
+  @Option(
+      names = "--disks",
+      description =
+          "With a workload: how long saves take: ${COMPLETION-CANDIDATES}. Default: uneven, as on busy machines.")
+  Disks disks = Disks.UNEVEN;
 
   @Option(
       names = "--disturb",
@@ -86,8 +92,9 @@ public final class StudyOptions {
     if (report != null) {
       Report.requireWritable(report);
     }
-    Capacity capacity = Capacity.ONE_CORE.withCores(cores).withLinkMbits(linkMbits);
-    var study = new TrafficStudy(settings, capacity, Optional.ofNullable(kind).map(this::plan));
+    Capacity capacity = Capacity.MEASURED.withCores(cores).withLinkMbits(linkMbits);
+    var study =
+        new TrafficStudy(settings, capacity, disks, Optional.ofNullable(kind).map(this::plan));
     long startNanos = System.nanoTime();
     Consumer<String> progress =
         line ->

@@ -137,7 +137,7 @@ class DelayAndTrafficTest {
 
   private JsonNode study(Capacity capacity, Optional<Disturbance> disturbance) throws IOException {
     Path results = folder.resolve("results.json");
-    new TrafficStudy(Settings.DEFAULT, capacity, disturbance)
+    new TrafficStudy(Settings.DEFAULT, capacity, Disks.EVEN, disturbance)
         .run(WorkloadFolder.load(folder), 1, Optional.empty(), _ -> {})
         .save(results);
     return JsonMapper.shared().readTree(Files.readString(results));

@@ -76,7 +76,7 @@ class FolderLoadTest {
   void aPauseMakesVerdictsLateUntilSoonAfterItsEnd() throws IOException {
     var pause = new Disturbance(Disturbance.Kind.PAUSE, 5, 2, List.of());
     StudyResults results =
-        new TrafficStudy(Settings.DEFAULT, Capacity.ONE_CORE, Optional.of(pause))
+        new TrafficStudy(Settings.DEFAULT, Capacity.ONE_CORE, Disks.EVEN, Optional.of(pause))
             .run(meridian(11), 1, Optional.empty(), _ -> {});
 
     assertThat(results.wrong()).isZero();
@@ -122,7 +122,8 @@ class FolderLoadTest {
   }
 
   private static LoadRun finished(Load load) {
-    var run = new LoadRun(load, Settings.DEFAULT, Capacity.ONE_CORE, /* parallel= */ false);
+    var run =
+        new LoadRun(load, Settings.DEFAULT, Capacity.ONE_CORE, Disks.EVEN, /* parallel= */ false);
     run.run(WARMUP_SECONDS, _ -> {});
     run.finish();
     return run;

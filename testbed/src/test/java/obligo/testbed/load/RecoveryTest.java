@@ -84,7 +84,7 @@ class RecoveryTest {
   private static void assertRecovers(Disturbance.Kind kind, int seconds) throws IOException {
     var disturbance = new Disturbance(kind, 8, seconds, List.of());
     StudyResults results =
-        new TrafficStudy(Settings.DEFAULT, CAPACITY, Optional.of(disturbance))
+        new TrafficStudy(Settings.DEFAULT, CAPACITY, Disks.EVEN, Optional.of(disturbance))
             .run(WorkloadFolder.load(folder), SEED, Optional.empty(), _ -> {});
     Recovery recovery = results.recovery().orElseThrow();
     String story = "seed " + SEED + ": " + recovery.describe();

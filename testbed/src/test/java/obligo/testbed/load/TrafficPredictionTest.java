@@ -56,6 +56,7 @@ class TrafficPredictionTest {
             new FolderLoad(meridian("long", 14), 1, Surge.NONE, Optional.empty()),
             Settings.DEFAULT,
             Capacity.ONE_CORE,
+            Disks.EVEN,
             /* parallel= */ false);
     run.run(4, _ -> {});
     List<LoadRun.Second> steady = run.course().subList(4, 14);

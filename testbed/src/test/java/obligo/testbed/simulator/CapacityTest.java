@@ -49,6 +49,16 @@ class CapacityTest {
   }
 
   @Test
+  void aMonitorThatTakesOverIsSlowOnlyAtFirst() {
+    var capacity = new Capacity(30_000, 0, 0, 200, 8 << 20, 50_000_000);
+    List<Long> warm = run(capacity, false, 0).verdictTimesMs();
+    List<Long> cold = run(capacity, false, 1).verdictTimesMs();
+
+    assertThat(cold.getFirst()).isGreaterThan(warm.getFirst() + 50);
+    assertThat(cold.getLast()).isLessThan(warm.getLast() + 50);
+  }
+
+  @Test
   void aSlowLinkMakesVerdictsLateAndLosesNone() {
     assertThat(run(Capacity.ONE_CORE.withLinkMbits(0.05), false).verdictTimesMs())
         .last()
@@ -72,6 +82,10 @@ class CapacityTest {
   }
 
   private static Outcome run(Capacity capacity, boolean parallel) {
+    return run(capacity, parallel, 0);
+  }
+
+  private static Outcome run(Capacity capacity, boolean parallel, long ownersTerm) {
     var time = new VirtualTime();
     List<Long> verdictTimesMs = new ArrayList<>();
     var cluster =
@@ -87,6 +101,9 @@ class CapacityTest {
             },
             (_, _, _, _, _, _) -> verdictTimesMs.add(time.nowMs()));
     cluster.start();
+    if (ownersTerm > 0) {
+      cluster.lead(new Address(0, 0), ownersTerm);
+    }
     cluster.runFor(1_000);
     for (int epoch = 0; epoch < EPOCHS; epoch++) {
       cluster.runFor(100);
