@@ -35,7 +35,8 @@ class FormatTest {
           "monitor-frames.5",
           "monitor-frames.6",
           "replication.4",
-          "replication.5");
+          "replication.5",
+          "replication.6");
 
   @Test
   void allThatUsersKeptAtLevelOneIsStillRead() {

@@ -47,9 +47,6 @@ final class Cluster<R> implements AutoCloseable {
   /** Even those are quick for so few bytes. */
   volatile int quickUpToBytes;
 
-  /** The seats that seem to run another build than the rest. */
-  final Set<Integer> upgraded = ConcurrentHashMap.newKeySet();
-
   final AtomicLong messages = new AtomicLong();
   final AtomicLong bytes = new AtomicLong();
   UnaryOperator<Settings> tuning = settings -> settings;
@@ -256,8 +253,7 @@ final class Cluster<R> implements AutoCloseable {
     count(request);
     return callee
         .store()
-        .serve("p" + from, asSentBy(from, request, request))
-        .thenApply(reply -> asSentBy(to, request, reply))
+        .serve("p" + from, request)
         .thenCompose(
             reply ->
                 isVote(request)
@@ -268,16 +264,6 @@ final class Cluster<R> implements AutoCloseable {
                 cutOff.contains(from) || cutOff.contains(to)
                     ? CompletableFuture.failedFuture(new IOException("the reply was lost"))
                     : CompletableFuture.completedFuture(count(reply)));
-  }
-
-  /** A request for a standing ends with its sender's build, and so does the reply. */
-  private byte[] asSentBy(int seat, byte[] request, byte[] message) {
-    if (!upgraded.contains(seat) || !isOf(Peers.Call.STANDING, request)) {
-      return message;
-    }
-    byte[] changed = message.clone();
-    changed[changed.length - 1] ^= 1;
-    return changed;
   }
 
   private boolean isOf(Peers.Call call, byte[] request) {

@@ -128,25 +128,18 @@ class TooManyFaultsTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aLeaderServesWhatOnlyItsOwnDiskConfirmsUnlessAnotherBuildCouldSucceedIt(boolean isMixed)
-      throws IOException {
+  /** That disk may be lost, and the next build would then be free to read the entry otherwise. */
+  @Test
+  void aLeaderServesNothingThatOnlyItsOwnDiskConfirms() throws IOException {
     var asItIsLogged = new CompletableFuture<Long>();
     try (var cluster = Partitions.cluster(root, asItIsLogged::complete).startAll()) {
       await("seat 0 leads", () -> cluster.leader() == 0);
-      if (isMixed) {
-        cluster.kill(2);
-        cluster.upgraded.add(2);
-        cluster.start(2);
-        await("it follows", () -> cluster.at(2).status().serving());
-      }
       var cut = asItIsLogged.thenApply(_ -> cutOffTheLeader(cluster));
 
       Partitions.logUpTo(cluster, 1);
 
       await("another leads", () -> cluster.leader() != cut.join());
-      assertThat(cluster.at(cut.join()).read(0, 0)).hasSize(isMixed ? 0 : 1);
+      assertThat(cluster.at(cut.join()).read(0, 0)).isEmpty();
       cluster.revive(cut.join());
       cluster.seats().forEach(seat -> Partitions.assertHolds(cluster.at(seat), 0, 1));
     }

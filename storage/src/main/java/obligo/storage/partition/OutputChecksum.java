@@ -18,11 +18,9 @@ import obligo.formats.VerdictBlock;
  * rejects, and the leader puts its own into each later command. A record that the leader rejected
  * too leaves them equal. Any difference stops the replica.
  *
- * <p>A verdict is <b>confirmed</b> once such a command covers it. Only then may it be served, since
- * until then a crash would leave the next build free to make another of the same entry. The leader
- * need not wait for that command to be committed, which would take a second round trip between
- * sites. Its own disk will do if all run its build: another build comes only with a restart, and
- * the barrier lets a replica that has restarted back nobody whose log is behind that disk.
+ * <p>A verdict is <b>confirmed</b> once such a command is committed. Only then may it be served,
+ * since until then the loss of one disk would leave the next build free to make another of the same
+ * entry.
  */
 final class OutputChecksum {
   /** The checksum after the entry at this index, which is the last that changed it. */
@@ -47,7 +45,6 @@ final class OutputChecksum {
 
   private final CRC32C ofEntry = new CRC32C();
   private boolean entryHasVerdicts;
-  private long savedEnd;
 
   OutputChecksum() {
     marks.add(new Reached(Mark.START, 0));
@@ -78,15 +75,7 @@ final class OutputChecksum {
 
   /** The number after the last verdict that is confirmed. */
   synchronized long confirmedEnd() {
-    return Math.max(marks.getFirst().end, savedEnd);
-  }
-
-  synchronized void savedHere(Mark saved) {
-    for (Reached reached : marks) {
-      if (reached.mark.equals(saved)) {
-        savedEnd = Math.max(savedEnd, reached.end);
-      }
-    }
+    return marks.getFirst().end;
   }
 
   synchronized void add(VerdictBlock block) {

@@ -147,12 +147,6 @@ final class PartitionMachine implements Machine {
     return output.confirmedEnd();
   }
 
-  /** This replica leads, and has a command with that checksum on its own disk. */
-  void savedHere(OutputChecksum.Mark checksum) {
-    output.savedHere(checksum);
-    onVerdicts.run();
-  }
-
   /** As {@link LogPartition#read}. */
   List<StoredBlock> read(long from, int maxBytes) throws IOException {
     long end = confirmedEnd();

@@ -88,7 +88,7 @@ final class Proposer implements Partition {
     }
     var _ =
         leaderTerm.submit(command).thenAccept(replies -> reply(waiting, replies, proposalBytes));
-    noteLogged(latest);
+    logged = latest;
   }
 
   /** Verdicts are not served until a command carries their checksum, so that one goes at once. */
@@ -104,20 +104,7 @@ final class Proposer implements Partition {
     OutputChecksum.Mark latest = machine.checksum();
     if (!latest.equals(logged)) {
       var _ = leaderTerm.submit(PartitionMachine.command(leader, latest, new ByteWriter()));
-      noteLogged(latest);
-    }
-  }
-
-  private void noteLogged(OutputChecksum.Mark latest) {
-    if (!latest.equals(logged)) {
       logged = latest;
-      leaderTerm.whenSavedHere(
-          writer,
-          () -> {
-            if (leaderTerm.doAllRunThisBuild()) {
-              machine.savedHere(latest);
-            }
-          });
     }
   }
 

@@ -37,7 +37,7 @@ final class Absences {
   private void ask(int seat) {
     var _ =
         peers
-            .send(seat, Peers.Call.STANDING, PeerBuilds::writeOwn)
+            .send(seat, Peers.Call.STANDING, _ -> {})
             .thenApply(reply -> Standing.read(reply).phase())
             .exceptionally(_ -> Phase.DOWN)
             .thenAccept(

@@ -34,8 +34,6 @@ public final class LeaderTerm {
    */
   private static final byte[] BARRIER = {};
 
-  private static final int SYNC_POLL_MS = 2;
-
   private final Peers peers;
   private final Division division;
   private final long term;
@@ -106,32 +104,6 @@ public final class LeaderTerm {
     }
     wakeSenders.run();
     return confirmed;
-  }
-
-  /**
-   * Runs a task on the writer once all that has been submitted is on this replica's own disk,
-   * unless the term ends first. Ratis tells nobody of its syncs, so this looks.
-   */
-  public void whenSavedHere(ScheduledExecutorService writer, Runnable task) {
-    whenSavedHere(division.getRaftLog().getNextIndex() - 1, writer, task);
-  }
-
-  private void whenSavedHere(long index, ScheduledExecutorService writer, Runnable task) {
-    boolean isSaved = division.getRaftLog().getFlushIndex() >= index;
-    if (isOver() || division.getInfo().getCurrentTerm() != term) {
-      return;
-    } else if (isSaved) {
-      task.run();
-    } else if (!writer.isShutdown()) {
-      var _ =
-          writer.schedule(
-              () -> whenSavedHere(index, writer, task), SYNC_POLL_MS, TimeUnit.MILLISECONDS);
-    }
-  }
-
-  /** Whether every seat that could succeed this one without a restart runs the same code. */
-  public boolean doAllRunThisBuild() {
-    return peers.builds().areAllSame(peers.others());
   }
 
   long confirmationsAsked() {

@@ -161,7 +161,6 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
   public void giveUpOn(int seat) {
     givenUp.add(seat);
     pledger.giveUpOn(seat);
-    peers.builds().giveUpOn(seat);
   }
 
   private void run(

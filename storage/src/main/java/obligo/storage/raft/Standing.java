@@ -23,15 +23,7 @@ public record Standing(long term, TermIndex last, Phase phase, long applied, boo
   }
 
   static Standing ask(Peers peers, int seat) throws IOException {
-    return peers.ask(
-        seat,
-        Peers.Call.STANDING,
-        PeerBuilds::writeOwn,
-        reply -> {
-          Standing standing = read(reply);
-          peers.builds().noteReply(seat, reply);
-          return standing;
-        });
+    return peers.ask(seat, Peers.Call.STANDING, _ -> {}, Standing::read);
   }
 
   static Standing read(ByteReader in) {

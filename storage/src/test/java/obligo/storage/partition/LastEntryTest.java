@@ -16,7 +16,6 @@ import obligo.formats.ByteRope;
 import obligo.formats.ByteWriter;
 import obligo.formats.UnreadableData;
 import obligo.formats.VerdictBlock;
-import obligo.golden.KnownBug;
 import obligo.model.Evidence;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
@@ -89,22 +88,6 @@ class LastEntryTest {
     assertThat(servedBy(old)).containsExactly(Verdict.MET);
     assertThatThrownBy(() -> upgraded.apply(checksum)).isInstanceOf(UnreadableData.class);
     assertThat(servedBy(upgraded)).isEmpty();
-  }
-
-  @Test
-  @KnownBug(value = "one-commit", fails = "what its successor serves")
-  void aServedVerdictStandsThoughOnlyTheLeadersDiskHadTheChecksum() throws IOException {
-    PartitionMachine old = start(Verdict.MET);
-    PartitionMachine upgraded = start(Verdict.BROKEN);
-    Pieces.Command last = entry(1, old, 1);
-    old.apply(last);
-    upgraded.apply(last);
-    old.savedHere(old.checksum());
-    assertThat(servedBy(old)).containsExactly(Verdict.MET);
-
-    upgraded.apply(entry(2, upgraded, 0));
-
-    assertThat(servedBy(upgraded)).as("what its successor serves").doesNotContain(Verdict.BROKEN);
   }
 
   @Test
