@@ -10,7 +10,7 @@ Everything ran on four cores, with ledgers only, at ten epochs a second or fewer
 | A node's close was only in the copy that outlived its site. On its new machines the node halted, and said that it had lost epochs 6 to 27 | [Fixed](bugs/a-surviving-copy-stranded-its-unsealed-events.md#a-close-that-only-the-survivor-had) |
 | With an outdated `rule-history.json`, `restore` took 3 versions of 5, and gave no warning | It now always names the last version that it found. It cannot know of more |
 | During a move of `c` and `log-2`, `status` said "a: this process is being moved" | Fixed. The manual also says how to call off an interrupted move |
-| After a restore, an abandonment made 275 instances `undecided` that had been `met` or `broken` | [A known issue](rules-after-a-restore.md#still-open) |
+| After a restore, an abandonment made 275 instances `undecided` that had been `met` or `broken` | [Fixed later](rules-after-a-restore.md#abandoned-rules) |
 
 ## What held
 

@@ -53,7 +53,7 @@ A verdict was served once a second entry had committed its checksum, so that no 
 | **serve once the second entry is on the leader's own disk** | chosen. Another build needs a restart, and the gate then backs nobody whose log is behind that disk |
 
 That leaves a follower that already runs another build, agrees on every entry but the very last, and takes over within a round trip of it. The reader's cursor is then refused. The second entry is still written, so this saves delay and no processor time.
-The simulator still counts 20 ms for it.
+The simulator still counts 20 ms for it. This was [taken back](bugs/a-successor-of-another-build-replaced-a-verdict.md#the-second-commit-came-back) later.
 
 ## Runs
 

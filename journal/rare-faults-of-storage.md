@@ -17,7 +17,7 @@ The open cases that lose data have since become [stated assumptions](what-storag
 | lost-checkpoint | An old instance is `undecided` though its trigger is sent again | [Fixed](bugs/w52-a-lost-site.md#an-instance-whose-checkpoint-was-lost). It now is only if it needs epochs that other nodes have trimmed | `LostJournalTest` |
 | W57-rest | `accept-loss` gives up the sound parts of a damaged chunk or list | [Fixed](bugs/w57-a-torn-copy.md#a-list-that-no-replica-has) for a list whose files are all sound. Open for the rest, since nothing proves that the remains are of this history | `TooManyFaultsTest`, and for the rest (`ArchiveTest`) |
 | W43-rest | A folder mixes files of two histories that happen to follow on | [Fixed](bugs/w43-a-folder-that-mixed-two-copies.md) for the log's files, and later for a snapshot | `TooManyFaultsTest` |
-| one-commit | A build that misreads the last entry takes over within a round trip | [Fixed](bugs/a-successor-of-another-build-replaced-a-verdict.md) for a build that runs already. Open if the checksum is lost, and an upgrade comes before any further commit | `TooManyFaultsTest`, and for the rest (`LastEntryTest`) |
+| one-commit | A build that misreads the last entry takes over within a round trip | [Fixed](bugs/a-successor-of-another-build-replaced-a-verdict.md) | `TooManyFaultsTest` |
 | U10, log-snapshot | The log's machines are put back, and no other process that knew better is in reach | Open. [No fix is possible](bugs/u10-roll-call.md#what-no-process-can-tell) | (`RestoreTest`) |
 | undone | A partition is resumed from memory and cut off | Open, not tried again. The same proof covers it | (`RestoreTest`) |
 | two-clusters | The old cluster runs beside a restored one | [Fixed](bugs/a-restore-missed-a-cluster-that-had-moved.md) if it had only moved. Open if `--gone` is untrue or it is started again, since [it then sees what it would with no restore](backups.md#what-a-restore-cannot-know) | `BackupTest`, and for the rest (`TwoClustersTest`) |

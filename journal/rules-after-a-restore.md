@@ -20,6 +20,7 @@ A version starts after all that was granted when it was made, and a grant is nev
 | a newer backup | the loss of everything else | changes after it |
 | `rule-history.json`, which `rules apply --data` writes | the loss of all machines | changes over HTTP since the last `apply` |
 | a data folder with a replica of the control log | the loss of the operator's folder | its very last command, which may not be committed |
+| a data folder with a replica of a partition | the loss of the control log too | a version that the partition had not heard of, and so has judged nothing by |
 
 `restore` asks all that it can find, where it looks for the old tokens. Versions are chained by their ids, so it takes the longest history, and refuses if two differ. It reads the replicas' own files, so this works for a cluster that an earlier release ran.
 The history is a snapshot of the control log, which spared a new format, and has a checksum and the log's incarnation.
@@ -28,13 +29,26 @@ It cannot tell that a witness is out of date, so it always says which version is
 
 **A wrong guess.** We took the nodes of a version for a list of names. It has empty ones where the hubs' numbers lie, and the first test of an added node failed on that.
 
-**What differs all the same.** A version that abandons a rule takes effect when a partition hears of it, which is now at the start. So that rule's instances between the backup and the change are `undecided`. An added node gets a new process, on the machine with the fewest.
+**What differs all the same.** An added node gets a new process, on the machine with the fewest.
 
 **Tests.** `RestoredRulesTest`, and `BackupTest.aChangeThatIsAppliedAgainGivesTheSameVerdicts`, which was marked as failing.
 
-## Still open
+## The partitions as witnesses
 
-Neither has a marked test.
+A partition logs each version before it takes any record under it. `LoggedVersions` reads them from the head of a replica's snapshot and from its commands, and applies nothing. Even an entry that is not committed will do, since the control log passes on only what it has committed itself.
+A partition does not know its control log's incarnation, so that is taken from its process's `control-position`. If that file is lost too, `restore` says that it cannot use the folder.
 
-- **An abandoned rule** gets `undecided` for instances that the events decide, and that had verdicts before the restore. To hold the abandonment back until its version starts would keep those. A way round: give `--without-later-rules`, and apply the change once the events have been sent again.
-- **Each partition logs the versions too,** and monitors hear of them, but `restore` reads only the control log's folders.
+A node's folder holds no version: its monitor hears of them anew at each start. The known issue had said otherwise, by a wrong guess.
+
+## Abandoned rules
+
+A version abandons a rule when an owner hears of it, which after a restore is at the start. So all that rule's instances between the backup and the change became `undecided`: 275 in [one run](checking-restores-moves-and-survivors.md#what-broke) that had been `met` or `broken`.
+Which instances were open at the time depended on how far each monitor had come, and no record of that is left.
+
+| option | why or why not |
+| --- | --- |
+| judge them by the events before the version's start, and give up the rest | closest to what happened. But an owner that was cut off from the log may have decided some by later events, and those would lose their verdicts |
+| take the abandonment out of the version | its id is a digest of its text, and outlives the log |
+| **mark the version as adopted, so that it abandons nothing** | chosen, and the only one that was built. The first release did the same when a partition got back a version that it had lost, so monitors knew the mark already |
+
+**Cost.** Instances that were `undecided` before the restore now get the verdicts that the events prove. A rule that was abandoned for its load is a load again, until the operator repeats that; `restore` names it.

@@ -54,17 +54,15 @@ Tests: `TwoClustersTest`, `RestoreTest` (`U10`, `undone`).
 
 Two clusters that are equal up to a backup, and change a rule at different epochs afterwards, need different restores. If no record of the change is left, [the restore has the same input](bugs/a-rule-started-where-its-triggers-were-passed-over.md#restore-rules-since-fixed) for both.
 
-**Not shown to be the least.** `restore` [does not read every record](rules-after-a-restore.md#still-open) that may be left.
+`restore` [reads every kind of record](rules-after-a-restore.md#the-partitions-as-witnesses) that is kept.
 
 ## A release that misreads the log
 
 After an upgrade, only the new release runs. Any check of its reading is its own code, so no design is safe against every defect in it: it may misread a stored verdict, or skip the check. That it reads the log rightly is therefore an assumption (B7), which the stored samples test.
 
-The checksums of a partition's output are a second line, and stop a replica that reads otherwise. [They miss one case](bugs/a-successor-of-another-build-replaced-a-verdict.md), which needs such a defect in the very last entry, the loss of its leader's disk within one round trip, and an upgrade before the set commits again.
+The checksums of a partition's output are a second line, and stop a replica that reads otherwise. [A majority has them](bugs/a-successor-of-another-build-replaced-a-verdict.md#the-second-commit-came-back) before a verdict is served, so only a release whose check is broken too gets past.
 
-**Not shown to be the least.** Waiting for a second commit would close that case. It took the longest delay across sites from 0.48 s to 0.69, which breaks five epochs (G1) with no fault at all.
-
-Test: `LastEntryTest` (`one-commit`).
+Tests: `LastEntryTest`, `TooManyFaultsTest`.
 
 ## A backup without a majority
 

@@ -9,11 +9,21 @@ Known as one-commit. The model that [saved the second commit](../losing-a-site.m
 | option | why or why not |
 | --- | --- |
 | always wait for the second commit | it had taken the longest wait across sites from 0.48 s to 0.69, which breaks G1 with no fault |
-| **wait for it unless both other seats are known to run the same code** | chosen. Replicas tell each other a checksum of their classes whenever they ask for a standing, as each does at its gate |
+| wait for it unless both other seats are known to run the same code | chosen at first. Replicas told each other a checksum of their classes whenever they asked for a standing, as each does at its gate |
 
-**Test.** `TooManyFaultsTest.aLeaderServesWhatOnlyItsOwnDiskConfirmsUnlessAnotherBuildCouldSucceedIt`.
+## The second commit came back
 
-**Cost.** Verdicts take one more commit during a rolling upgrade, and at a leader that has not heard an absent seat since it started, until that is given up.
+That left one case. The checksum could be lost before it was committed, with the leader's disk. If a seat was then upgraded before any leader had committed again, and misread just that entry, it served another verdict.
 
-**What is left** is a known issue, and rests on [an assumption](../what-storage-must-assume.md#a-release-that-misreads-the-log). The checksum can be lost before it is committed: the leader's disk goes with it, or its successor dies too before it has written its own. If a seat is upgraded before any leader has committed again, and misreads just that entry, it serves another verdict.
-`LastEntryTest.aServedVerdictStandsThoughOnlyTheLeadersDiskHadTheChecksum` is marked for that. Only the first option closes it.
+| option | why or why not |
+| --- | --- |
+| a new build refuses a tail that no checksum of the old build covers | nearly every cluster that is killed under load has such a tail, and it must open |
+| the same, unless the leader's disk is still there | a disk that went back by one entry looks like one that never got it |
+| rely on the 16 bits of check that the owner puts into each record | they do stop most misreadings. But they leave out the evidence, and a record that fails them is dropped, and judged again |
+| the leader applies an entry before its commit, and sends the checksum with it | no delay, but a leader that is deposed must rebuild its state, and a small command can write gigabytes |
+| a follower applies an entry as soon as it has synced it, since two disks then have it, and saves its own checksum | no delay. It needs a commit index that Ratis does not give, and a file that the barrier must read. This is the way to win the time back |
+| **always wait for the second commit** | chosen, and the only one that was built. A fault may cost time, but not an answer. It deleted `PeerBuilds`, and the polling of the leader's syncs |
+
+**Test.** `TooManyFaultsTest.aLeaderServesNothingThatOnlyItsOwnDiskConfirms`. Two tests went with the early serving: one demanded it, and the marked one began with it.
+
+**Cost.** Each verdict waits one more round trip to the nearest other replica of its partition.

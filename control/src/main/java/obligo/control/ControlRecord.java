@@ -68,7 +68,7 @@ sealed interface ControlRecord {
         roster.write(out);
       }
       case RulesChanged(RuleVersion version) -> {
-        out.writeByte(1);
+        out.writeByte(version.isAdopted() ? 11 : 1);
         version.write(out);
       }
       case Granted(int partition, long limit) -> write(out, 2, partition, limit);
@@ -119,6 +119,7 @@ sealed interface ControlRecord {
               in.readAtMost(Epochs.FOREVER));
       case 9 -> new SiteLost(in.readText(), Lists.read(in, LostProcess::read));
       case 10 -> new JournalEnded(JournalEnd.read(in));
+      case 11 -> new RulesChanged(RuleVersion.read(in).adopted());
       default -> throw in.bad("no record of the control log is of this kind");
     };
   }

@@ -120,24 +120,33 @@ public final class ControlState {
   }
 
   /**
-   * This state with the further versions of the rules that another has, at the same epochs. Grants
-   * are never taken back, so those of a later state of this log all begin after what is granted
-   * here.
+   * This state with the further versions of the rules that a later state of this log had, at the
+   * same epochs. Grants are never taken back, so those all begin after what is granted here. They
+   * are {@linkplain RuleVersion#isAdopted adopted}, and so abandon nothing.
    *
-   * @throws BadInput if the other is of another log or history
+   * @param ofLog the incarnation of the log that made them
+   * @param others in order. It may lack some that this state has
+   * @throws BadInput if they are of another log or history
    */
-  public ControlState withVersionsOf(ControlState other) {
-    Rulebook.Version common =
-        rulebook.version(Math.min(versions.size(), other.versions.size()) + 1);
-    if (incarnation != other.incarnation || !other.rulebook.has(common.number(), common.id())) {
+  public ControlState withVersions(long ofLog, List<RuleVersion> others) {
+    int known = rulebook.version();
+    if (incarnation != ofLog
+        || !others.stream()
+            .filter(it -> it.number() <= known)
+            .allMatch(it -> it.isTheSameChangeAs(versions.get(it.number() - 2)))) {
       throw new BadInput("it is of another cluster, or of another history of this one");
     }
     List<ControlRecord> more =
-        other.versions.stream()
-            .skip(versions.size())
-            .<ControlRecord>map(RulesChanged::new)
+        others.stream()
+            .filter(it -> it.number() > known)
+            .<ControlRecord>map(it -> new RulesChanged(it.adopted()))
             .toList();
     return more.isEmpty() ? this : apply(command(more));
+  }
+
+  /** The same with the versions of that state. */
+  public ControlState withVersionsOf(ControlState other) {
+    return withVersions(other.incarnation, other.versions);
   }
 
   public ControlPosition position() {
@@ -257,7 +266,7 @@ public final class ControlState {
             roster == null
                 || accounts.stream().allMatch(each -> each.grant().limit() <= version.notice()),
             "a version claims epochs that are granted");
-        rulebook = version.addTo(rulebook, /* isAdopted= */ false);
+        rulebook = version.addTo(rulebook);
         versions.add(version);
         lasting.add(record);
       }

@@ -59,7 +59,14 @@ class GoldenControlLogTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"control-log.1", "control-log.2", "control-log.3", "control-log.4"})
+  @ValueSource(
+      strings = {
+        "control-log.1",
+        "control-log.2",
+        "control-log.3",
+        "control-log.4",
+        "control-log.5"
+      })
   void earlierVersionsAreStillRead(String id) {
     Golden old = Golden.of(id);
     ControlState replayed =
@@ -80,6 +87,21 @@ class GoldenControlLogTest {
 
     var saved = new ByteReader(empty.apply(command).snapshot());
     assertThat(ControlState.load(Samples.FIRST, saved).lostProcesses()).isEqualTo(lost);
+  }
+
+  @Test
+  void soIsAVersionThatARestoreHasPutBack() {
+    byte[] command = empty.command(List.of(new RulesChanged(second.adopted())));
+    GOLDEN.pin("adopted", command);
+    var terms = new ByteWriter();
+    RuleVersion.writeOptional(second.adopted(), terms);
+    GOLDEN.pin("adopted-in-terms", terms.toByteArray());
+
+    var saved = new ByteReader(empty.apply(command).snapshot());
+    assertThat(ControlState.load(Samples.FIRST, saved).rulebook().version(2).isAdopted()).isTrue();
+    assertThat(RuleVersion.readOptional(new ByteReader(terms.toByteArray())))
+        .extracting(RuleVersion::isAdopted)
+        .isEqualTo(true);
   }
 
   @Test

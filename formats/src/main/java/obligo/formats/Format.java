@@ -48,9 +48,9 @@ public enum Format {
    * Version 9 adds to a change of rules the epoch from which its states are followed. In version
    * 10, evidence may name a node that its version lacks, and a change may spare nodes from its
    * abandonment. Version 11 adds the verdicts of late events under rules that are no longer in
-   * force.
+   * force. In version 12 the control log may pass on a version that a restore has put back.
    */
-  VERDICT_RECORDS(Scope.STORED, 'R', 7, 11),
+  VERDICT_RECORDS(Scope.STORED, 'R', 7, 12),
 
   /** The verdict log's old open instances: their records, files and parts of a snapshot. */
   SHELF(Scope.STORED, 'O', 1),
@@ -58,8 +58,11 @@ public enum Format {
   /** A partition's commands, its archive of verdict blocks, and its own part of a snapshot. */
   VERDICT_LOG(Scope.STORED, 'V', 3),
 
-  /** The control log's commands and snapshot, and what hubs and its leader say to each other. */
-  CONTROL_LOG(Scope.STORED, 'K', 1, 5),
+  /**
+   * The control log's commands and snapshot, and what hubs and its leader say to each other.
+   * Version 6 marks the versions of the rules that a restore has put back.
+   */
+  CONTROL_LOG(Scope.STORED, 'K', 1, 6),
 
   /**
    * What a monitor of the old core saved for its successor. It is only read. Version 12 says how

@@ -5,10 +5,8 @@ import static obligo.model.Epochs.FOREVER;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -24,9 +22,6 @@ public final class Abandonments {
 
   /** By a rule's name, the versions that abandon it. */
   private final Map<String, List<Rulebook.Version>> abandonedBy = new HashMap<>();
-
-  /** The rules that are abandoned in other partitions, but not in this one. */
-  private final Set<String> abandonedElsewhere = new HashSet<>();
 
   private Rulebook rulebook;
   private int newest;
@@ -78,13 +73,6 @@ public final class Abandonments {
     return false;
   }
 
-  /** Whether another partition may have given up this rule, though this one has not. */
-  public boolean isAbandonedElsewhere(Rulebook.Version version, int rule) {
-    return !abandonedElsewhere.isEmpty()
-        && abandonedElsewhere.contains(version.ruleSet().rules().get(rule).name())
-        && lastEpochOf(version, rule) < FOREVER;
-  }
-
   /** The last epoch before a rule is changed or removed, or else {@code FOREVER}. */
   public long lastEpochOf(Rulebook.Version version, int number) {
     Rule rule = version.ruleSet().rules().get(number);
@@ -117,7 +105,6 @@ public final class Abandonments {
    */
   private void note(Rulebook.Version version) {
     if (version.isAdopted()) {
-      abandonedElsewhere.addAll(version.abandoned());
       return;
     }
     for (String rule : version.abandoned()) {

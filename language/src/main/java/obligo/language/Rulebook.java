@@ -30,8 +30,8 @@ public record Rulebook(List<Version> versions) {
    * @param abandoned the names of the rules whose open instances the operator gave up with this
    *     version. That holds for each earlier form of such a rule that has been changed or removed,
    *     by this version or before it
-   * @param isAdopted whether the partition that this book is from had lost the version in a restore
-   *     and got it back from another, as it could at format level 1. It is no part of the id
+   * @param isAdopted whether a restore had undone the version, and it was put back. It then
+   *     abandons nothing. This is no part of the id
    * @param removed the names of the rules of events that earlier versions have, and this one lacks
    */
   public record Version(

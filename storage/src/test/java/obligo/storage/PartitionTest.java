@@ -471,34 +471,6 @@ class PartitionTest {
     }
   }
 
-  /** The leader is cut off just as it applies the commit, so it can have no second. */
-  @Test
-  void aVerdictWaitsForOneCommitOnly() {
-    var cutOff = new AtomicReference<Runnable>(() -> {});
-    LongConsumer whileApplying =
-        number -> {
-          if (number == 10) {
-            cutOff.getAndSet(() -> {}).run();
-          }
-        };
-    try (var cluster = Partitions.cluster(root, whileApplying).startAll()) {
-      logUpTo(cluster, 10);
-      int leader = cluster.leader();
-      cutOff.set(() -> cluster.cutOff(leader));
-      logUpTo(cluster, 20);
-
-      await("the leader serves them", () -> serves(cluster.at(leader), 19));
-    }
-  }
-
-  private static boolean serves(LogPartition partition, long verdict) {
-    try {
-      return !partition.read(verdict, 1).isEmpty();
-    } catch (IOException deposed) {
-      return false;
-    }
-  }
-
   @Test
   void aCommandThatNoReplicaCouldEverReadStopsNone() {
     try (var cluster = Partitions.rejecting(root, () -> 15).startAll()) {

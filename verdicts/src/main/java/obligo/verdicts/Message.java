@@ -130,16 +130,17 @@ sealed interface Message {
   record Version(int number, long notice, long start, byte[] text, int attempt, boolean isAdopted)
       implements Message {
     static Version of(RuleVersion made) {
-      return new Version(made.number(), made.notice(), made.start(), made.text(), 0, false);
+      return new Version(
+          made.number(), made.notice(), made.start(), made.text(), 0, made.isAdopted());
     }
 
     RuleVersion content() {
-      return new RuleVersion(number, notice, start, text);
+      return new RuleVersion(number, notice, start, text, isAdopted);
     }
 
     /** See {@link RuleVersion#addTo}. */
     Rulebook addTo(Rulebook book) {
-      return content().addTo(book, isAdopted);
+      return content().addTo(book);
     }
 
     Version adoptedIf(boolean wasLost) {

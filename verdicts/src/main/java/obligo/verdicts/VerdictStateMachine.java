@@ -14,6 +14,7 @@ import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import obligo.control.AcceptedLoss;
 import obligo.control.ControlAnswer;
+import obligo.control.RuleVersion;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteRope;
 import obligo.formats.Format;
@@ -196,6 +197,31 @@ public final class VerdictStateMachine {
       }
       cabinet.files().write(file, content);
     }
+  }
+
+  /** The versions of the rules in a {@link #snapshot}, of which it reads only the start. */
+  public static List<RuleVersion> versionsIn(InputStream snapshot, Rulebook first)
+      throws IOException {
+    var in = new DataInputStream(snapshot);
+    int format = Format.VERDICT_RECORDS.require(in.readInt());
+    in.skipNBytes(Long.BYTES);
+    ByteReader common = readPart(in);
+    var log = new RuleVersionLog(first);
+    new GrantedEpochs(0, 1, log).load(common, format == LEVEL_ONE_FORMAT);
+    log.load(common);
+    return log.versions().stream().map(Message.Version::content).toList();
+  }
+
+  /** Those that a command brings. The control log had committed them, even if this is not. */
+  public static List<RuleVersion> versionsIn(byte[] command) {
+    List<RuleVersion> versions = new ArrayList<>();
+    for (Envelope envelope : parse(command, _ -> {})) {
+      if (envelope.message() instanceof Message.FromControl(ControlAnswer.Terms terms)
+          && terms.next() != null) {
+        versions.add(terms.next());
+      }
+    }
+    return versions;
   }
 
   private static void addPart(ByteRope part, ByteRope snapshot) {

@@ -32,6 +32,8 @@ import obligo.verdicts.pending.PendingInstances;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A record means nothing by itself: it is read with probabilities that earlier records have taught,
@@ -186,9 +188,11 @@ class GoldenRecordsTest {
     GOLDEN.pin("former.txt", replay(stateMachine, split(commands.toByteArray()), 2));
   }
 
-  @Test
-  void aLogAndASnapshotOfLevelSevenGiveTheSameVerdictsUnderTheSameNumbers() throws IOException {
-    Golden old = Golden.of("verdict-records.10");
+  @ParameterizedTest
+  @ValueSource(strings = {"verdict-records.10", "verdict-records.11"})
+  void aLogAndASnapshotOfALaterLevelGiveTheSameVerdictsUnderTheSameNumbers(String id)
+      throws IOException {
+    Golden old = Golden.of(id);
     List<byte[]> commands = split(old.sample("commands", Assertions::fail));
     List<byte[]> later = commands.subList(COMMANDS_IN_SNAPSHOT, commands.size());
     var rules = Rulebook.of(Samples.compile(old.text("rules.obl", Assertions::fail)));
@@ -197,6 +201,25 @@ class GoldenRecordsTest {
     old.pin("before-snapshot.txt", replay(stateMachine, commands.subList(0, COMMANDS_IN_SNAPSHOT)));
     stateMachine.load(new ByteArrayInputStream(old.sample("snapshot", Assertions::fail)));
     old.pin("after-snapshot.txt", replay(stateMachine, later));
+  }
+
+  @Test
+  void theVersionsOfTheRulesAreFoundWithoutAReplay() throws IOException {
+    var stateMachine = new VerdictStateMachine(Samples.LAYOUT, 0, rulebook);
+    var _ = replay(stateMachine, storedCommands());
+    Rulebook replayed = stateMachine.rulebook();
+
+    List<RuleVersion> inSnapshot =
+        VerdictStateMachine.versionsIn(stateMachine.snapshot().stream(), rulebook);
+    List<RuleVersion> inCommands =
+        storedCommands().stream()
+            .flatMap(it -> VerdictStateMachine.versionsIn(it).stream())
+            .toList();
+
+    assertThat(replayed.version()).isEqualTo(2);
+    assertThat(List.of(inSnapshot.getLast(), inCommands.getLast()))
+        .extracting(it -> it.addTo(rulebook).id())
+        .containsOnly(replayed.id());
   }
 
   @Test

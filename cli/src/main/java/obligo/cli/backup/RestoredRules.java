@@ -7,16 +7,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import obligo.cli.cluster.DataFolder;
 import obligo.control.ControlState;
 import obligo.formats.Folders;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
+import obligo.node.host.ControlWitness;
 import obligo.node.report.ReportJson;
 import obligo.node.report.RuleHistory;
 import obligo.storage.ControlImage;
 import obligo.storage.ControlLog;
+import obligo.storage.partition.LoggedVersions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -25,11 +28,13 @@ import picocli.CommandLine.Option;
  * it did, or the events that are sent again would get other verdicts.
  */
 final class RestoredRules {
+  private static final Pattern PARTITION = Pattern.compile("partition-\\d+");
+
   /** Something that may know of later versions. */
   private record Witness(String name, Reading reading) {}
 
   private interface Reading {
-    ControlState read(Rulebook first) throws IOException;
+    ControlState addTo(ControlState ofBackup, Rulebook first) throws IOException;
   }
 
   @Option(
@@ -83,14 +88,15 @@ final class RestoredRules {
       witnesses.addAll(witnessesAt(path));
     }
     if (witnesses.isEmpty() && given != null) {
-      throw new BadInput(given + " holds neither a rule-history.json nor the control log's data");
+      throw new BadInput(given + " holds neither a rule-history.json nor a replica of a log");
     }
     if (given == null) {
       String newest = backups.names().getLast();
       witnesses.add(
           new Witness(
               "the backup " + newest,
-              book -> imageIn(backups, backups.manifest(newest), book).state()));
+              (known, book) ->
+                  known.withVersionsOf(imageIn(backups, backups.manifest(newest), book).state())));
     }
     ControlState longest = ofBackup;
     for (Witness witness : witnesses) {
@@ -106,7 +112,7 @@ final class RestoredRules {
 
   private ControlState ask(Witness witness, ControlState ofBackup, Rulebook first) {
     try {
-      return ofBackup.withVersionsOf(witness.reading.read(first));
+      return witness.reading.addTo(ofBackup, first);
     } catch (IOException | UncheckedIOException | BadInput e) {
       String why = "cannot take the rules from %s: %s".formatted(witness.name, e.getMessage());
       if (given != null) {
@@ -125,6 +131,11 @@ final class RestoredRules {
         System.err.printf(
             "Version %d of the rules came after the backup. It is taken from %s, and starts where it did.%n",
             number, witness.name);
+        for (String rule : both.rulebook().version(number).abandoned()) {
+          System.err.printf(
+              "It abandoned %1$s, whose instances are now judged, since some had verdicts by then. To give up the rest again, apply the rules with --abandon %1$s once the events have been sent again.%n",
+              rule);
+        }
       }
       return both;
     } catch (BadInput e) {
@@ -143,23 +154,47 @@ final class RestoredRules {
       found.add(
           new Witness(
               file.toString(),
-              first ->
-                  ReportJson.readWhole(Files.readString(file), RuleHistory.class).state(first)));
+              (known, first) ->
+                  known.withVersionsOf(
+                      ReportJson.readWhole(Files.readString(file), RuleHistory.class)
+                          .state(first))));
     }
     List<Path> processes = new ArrayList<>(List.of(path));
-    if (Files.isDirectory(path.resolve("data")) && Files.isReadable(path.resolve("data"))) {
-      try (Stream<Path> all = Files.list(path.resolve("data"))) {
-        all.sorted().forEach(processes::add);
-      }
-    }
+    processes.addAll(childrenOf(path.resolve("data")));
     for (Path process : processes) {
       Path replica = process.resolve(ControlImage.FOLDER);
       if (Files.isDirectory(replica)) {
         found.add(
             new Witness(
-                replica.toString(), first -> ControlImage.ofReplica(replica, first).state()));
+                replica.toString(),
+                (known, first) ->
+                    known.withVersionsOf(ControlImage.ofReplica(replica, first).state())));
+      }
+      for (Path partition : partitionsOf(process)) {
+        found.add(
+            new Witness(
+                partition.toString(),
+                (known, first) ->
+                    known.withVersions(
+                        ControlWitness.positionIn(process).incarnation(),
+                        LoggedVersions.in(partition, first))));
       }
     }
     return found;
+  }
+
+  private static List<Path> partitionsOf(Path process) throws IOException {
+    return childrenOf(process).stream()
+        .filter(it -> PARTITION.matcher(String.valueOf(it.getFileName())).matches())
+        .toList();
+  }
+
+  private static List<Path> childrenOf(Path folder) throws IOException {
+    if (!Files.isDirectory(folder) || !Files.isReadable(folder)) {
+      return List.of();
+    }
+    try (Stream<Path> all = Files.list(folder)) {
+      return all.sorted().toList();
+    }
   }
 }

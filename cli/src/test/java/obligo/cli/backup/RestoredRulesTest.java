@@ -35,7 +35,7 @@ class RestoredRulesTest {
   private int restores;
 
   @Test
-  void laterVersionsStartWhereTheyDidAndBringTheirNodes() throws Exception {
+  void laterVersionsStartWhereTheyDidBringTheirNodesAndAbandonNoVerdict() throws Exception {
     List<String> before;
     String versions;
     try (Shop old = Shop.create(at("old"), LOCAL)) {
@@ -47,6 +47,7 @@ class RestoredRulesTest {
       addNode(old, "late");
       change("[2,2]", "[1,2]");
       before = outcomes(old);
+      change("[0,30d]", "[0,29d]", "--abandon", "filled");
       versions = new Operator(old.connection.any()).get("/v1/rules");
     }
     Folders.delete(at("old/data"));
@@ -80,6 +81,10 @@ class RestoredRulesTest {
     assertThat(versionAfter("--tokens", at("machine/secrets/tokens"))).isEqualTo(3);
     assertThat(versionAfter("--rules", history)).isEqualTo(3);
     assertThat(versionAfter("--rules", at("machine/data/log-1"))).isEqualTo(3);
+    Folders.delete(at("machine/data/log-1/control"));
+    assertThat(versionAfter("--rules", at("machine/data/log-1")))
+        .as("from a partition")
+        .isEqualTo(3);
     assertThat(noticesOf("--rules", at("outdated"))).contains("found is 2", "had a later one");
 
     Files.writeString(
@@ -90,6 +95,8 @@ class RestoredRulesTest {
       Files.writeString(history, new Operator(other.connection.any()).get(RuleHistory.PATH));
     }
     assertThat(refusalOf(history)).contains("another cluster");
+    Folders.delete(at("other/data/log-1/control"));
+    assertThat(refusalOf(at("other/data/log-1"))).contains("partition-", "another cluster");
   }
 
   private String refusalOf(Path rules) {
@@ -136,10 +143,13 @@ class RestoredRulesTest {
     Files.writeString(topology, Files.readString(topology).replace("]", ", \"" + name + "\"]"));
   }
 
-  private void change(String from, String to) throws IOException {
+  private void change(String from, String to, String... options) throws IOException {
     Path rules = at("old/rules/rules.obl");
     Files.writeString(rules, Files.readString(rules).replace(from, to));
-    assertThat(run("rules", "apply", at("old/rules"), "--data", at("old"))).isEmpty();
+    List<Object> words = new ArrayList<>(List.of("rules", "apply", at("old/rules")));
+    words.addAll(List.of("--data", at("old")));
+    words.addAll(List.of(options));
+    assertThat(run(words.toArray())).isEmpty();
   }
 
   private String backUp() throws IOException {

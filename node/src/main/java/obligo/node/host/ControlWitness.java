@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * file = hex(position) " " hex(digest of that text)
  * </pre>
  */
-final class ControlWitness implements AutoCloseable {
+public final class ControlWitness implements AutoCloseable {
   static final String FILE = "control-position";
 
   private static final Logger LOG = LoggerFactory.getLogger(ControlWitness.class);
@@ -60,7 +60,7 @@ final class ControlWitness implements AutoCloseable {
     this.lost = lost;
     this.calls = calls;
     file = folder.resolve(FILE);
-    seen = load(file);
+    seen = positionIn(folder);
     isAnswered = seen.equals(ControlPosition.NONE);
     thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
   }
@@ -200,7 +200,9 @@ final class ControlWitness implements AutoCloseable {
     }
   }
 
-  private static ControlPosition load(Path file) {
+  /** The last that the process of this data folder has seen, or NONE if that is not known. */
+  public static ControlPosition positionIn(Path folder) {
+    Path file = folder.resolve(FILE);
     try {
       if (DurableFiles.exists(file)) {
         String text = Files.readString(file, ISO_8859_1);

@@ -6,8 +6,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import obligo.storage.disk.Pieces;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
