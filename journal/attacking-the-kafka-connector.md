@@ -27,7 +27,7 @@ A first version saved the election as trouble of no length, which a later silenc
 **A sink that may not see its topics' settings failed once for each that it made. Fixed.** Kafka then leaves the id out of its answer. The sink went without `TOPIC.names` until its next attempt.
 By reading, one with no stamps yet could never begin again: each new `TOPIC.cursor` passed for an old one that had lost its messages. `SinkHistoryTest` now has a broker that checks rights.
 
-**Healthy topics with no ticks get gaps. [Open](bugs/bursts-pass-for-dropped-records.md).**
+**Healthy topics with no ticks get gaps. [Mended later](bugs/bursts-pass-for-dropped-records.md).**
 
 ## The checks of the change
 

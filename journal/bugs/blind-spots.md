@@ -1,6 +1,6 @@
 # What a source cannot see breaks promises
 
-**Stated as [assumptions and costs](../../docs/promises.md#sources-and-kafka), which exact writers do not have.** Models that tested sources at e2d2d397 found these. No fix is possible for any of them, except perhaps for [unseen compaction](#kafka), which is a known issue. `BlindSpotsTest` shows the first three, and is expected to fail.
+**Stated as [assumptions and costs](../../docs/promises.md#sources-and-kafka), which exact writers do not have.** Models that tested sources at e2d2d397 found these. No fix is possible for any of them. `BlindSpotsTest` shows the first three, and is expected to fail.
 
 | what happens | promise | why no fix is possible | way round |
 | --- | --- | --- | --- |
@@ -18,6 +18,5 @@ Each row names two runs in which the brokers give a reader the same answers to e
 | Under `"cut"`, a producer is cut off | It has nothing to say | Its records do not reach a broker. No broker knows of them, or of its attempts |
 | A producer drops records with no long outage or hole | It never made them | It made them and dropped them, while another producer kept the partition steady, or none ever was. A producer need not number its records |
 | Kafka loses a tail that nobody has read | Those messages were never written | A leader took them with `acks=1`, or an unclean election dropped them. The new leader's log and epochs are those of a clean election at that offset, and the old leader's disk is gone |
-| Compaction is on only while no connector reads | Those offsets had aborted messages, which a reader never gets | They had records. This one is not a proof: a reader of uncommitted batches could tell some such holes, and none was built. `check` names the assumption |
 
-Two more cases were listed here, and a reader can see them. While a replica in sync is dead, producers wait for it. While a leader is deposed, they may be stuck at it. Both are [outages](w208-a-deposed-broker.md) now.
+Three more cases were listed here, and a reader can see them. [Compaction](unseen-compaction.md) leaves holes in the stored batches. While a replica in sync is dead, producers wait for it. While a leader is deposed, they may be stuck at it. Both are [outages](w208-a-deposed-broker.md) now.

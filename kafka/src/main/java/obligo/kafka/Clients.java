@@ -9,11 +9,20 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import obligo.model.BadInput;
 import obligo.sources.Topic;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.DefaultHostResolver;
+import org.apache.kafka.clients.ManualMetadataUpdater;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -60,6 +69,31 @@ record Clients(Topic topic, Path folder, List<Node> seeds) {
 
   MetadataClient metadata(List<String> topics) {
     return new MetadataClient(new AdminClientConfig(settings(IMPATIENT, Map.of())), topics);
+  }
+
+  RemovedRecords removedRecords(Supplier<Leaders> leaders) {
+    return new RemovedRecords(
+        new AdminClientConfig(settings(IMPATIENT, Map.of())), topic.name(), leaders);
+  }
+
+  /** For requests that Kafka's usual clients do not offer. Its caller chooses each broker. */
+  static NetworkClient network(AdminClientConfig settings, Metrics metrics) {
+    return ClientUtils.createNetworkClient(
+        settings,
+        settings.getList(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG),
+        settings.getString(AdminClientConfig.CLIENT_ID_CONFIG),
+        metrics,
+        "direct",
+        new LogContext(),
+        new ApiVersions(),
+        Time.SYSTEM,
+        1,
+        settings.getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG),
+        null,
+        new ManualMetadataUpdater(),
+        new DefaultHostResolver(),
+        null,
+        null);
   }
 
   Admin admin() {

@@ -49,7 +49,7 @@ final class FirstOffsets {
     oldBeforeMs = ReadMessages.olderThanTheCluster(source, beginningMs).newestMs() + 1;
   }
 
-  /** For one or more of the partitions, a part without messages that says where it begins. */
+  /** For some of the partitions, a part without messages that says where it begins. */
   List<Part> of(String topicId, List<Integer> partitions) throws InterruptedException {
     OffsetsAtBirth birth = offsetsAtBirth();
     Map<Integer, Long> guesses = facts.firstsAfter(partitions, oldBeforeMs - 1);
@@ -63,10 +63,18 @@ final class FirstOffsets {
         long start = searchBack(consumer, number, kept, guess);
         // With no old message left before the start, only the birth shows the deleted ones old.
         boolean followsLoss = kept > birth.oldBefore(topicId, number) && start <= kept;
+        long unknownFrom = Math.max(kept, birth.oldBefore(topicId, number));
+        var before =
+            new RemovedRecords.Search(
+                number, Math.max(unknownFrom, start - OFFSETS_OF_A_RUN), start, _ -> true, 0);
+        facts.lookForRemovedRecords(List.of(before));
         if (kept > 0 && start <= kept) {
           keptFromMs = birth.askedMs();
         }
-        parts.add(Part.leap(number, TopicPost.NO_OFFSET, start, followsLoss));
+        if (before.isOver()) {
+          parts.add(
+              Part.leap(number, TopicPost.NO_OFFSET, start, followsLoss || before.hasFoundSome()));
+        }
         if (System.nanoTime() - beganNanos > LONGEST_SEARCH.toNanos()) {
           break;
         }

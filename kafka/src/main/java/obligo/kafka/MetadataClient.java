@@ -8,11 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.ClientUtils;
-import org.apache.kafka.clients.DefaultHostResolver;
-import org.apache.kafka.clients.ManualMetadataUpdater;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.Node;
@@ -21,7 +18,6 @@ import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Time;
-import org.apache.kafka.common.utils.internals.LogContext;
 
 /**
  * Asks each broker that has a replica of some topics for its {@link BrokerView}. Kafka's usual
@@ -56,23 +52,7 @@ final class MetadataClient implements AutoCloseable {
       int id = -1 - seeds.size();
       seeds.put(id, new Node(id, it.getHostString(), it.getPort()));
     }
-    client =
-        ClientUtils.createNetworkClient(
-            settings,
-            servers,
-            settings.getString(AdminClientConfig.CLIENT_ID_CONFIG),
-            metrics,
-            "metadata",
-            new LogContext(),
-            new ApiVersions(),
-            Time.SYSTEM,
-            1,
-            settings.getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG),
-            null,
-            new ManualMetadataUpdater(),
-            new DefaultHostResolver(),
-            null,
-            null);
+    client = Clients.network(settings, metrics);
   }
 
   /** Waits for the replicas in sync, unless they refuse to connect. Throws if none answers. */

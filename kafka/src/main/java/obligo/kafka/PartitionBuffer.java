@@ -2,6 +2,7 @@ package obligo.kafka;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -26,11 +27,18 @@ final class PartitionBuffer {
 
   private boolean hasLossAhead;
 
+  /** The holes in the offsets before this one have been looked into. */
+  private long searchedUntil;
+
+  /** Compaction has removed some messages before this offset. */
+  private long compactedUntil;
+
   PartitionBuffer(int partition, long offset, int leaderEpoch) {
     this.leaderEpoch = leaderEpoch;
     this.partition = partition;
     from = offset;
     next = offset;
+    searchedUntil = offset;
   }
 
   long bytes() {
@@ -52,6 +60,9 @@ final class PartitionBuffer {
   }
 
   void add(Message message) {
+    if (searchedUntil == message.offset()) {
+      searchedUntil++;
+    }
     messages.add(message);
     bytes += bytesOf(message);
     reached(message.offset() + 1, message.leaderEpoch());
@@ -86,8 +97,25 @@ final class PartitionBuffer {
     return next > from;
   }
 
+  /** Empty unless its offsets have a hole that has not been looked into. */
+  Optional<RemovedRecords.Search> searchOfItsHoles() {
+    if (searchedUntil >= next) {
+      return Optional.empty();
+    }
+    long[] read = messages.stream().mapToLong(Message::offset).toArray();
+    return Optional.of(
+        new RemovedRecords.Search(
+            partition, searchedUntil, next, it -> Arrays.binarySearch(read, it) >= 0, 2 * bytes));
+  }
+
+  /** It is an error to fetch anything between {@link #searchOfItsHoles} and this. */
+  void noteSearch(boolean hasFoundSome) {
+    searchedUntil = next;
+    compactedUntil = hasFoundSome ? next : compactedUntil;
+  }
+
   /**
-   * Its first messages, and at least one if it has any.
+   * Its first messages, and at least one if it has any. Its holes must have been searched.
    *
    * @param endOffset where the partition ended at the time {@code endedAtMs}
    */
@@ -106,7 +134,7 @@ final class PartitionBuffer {
       taken.add(message);
     }
     return new TopicPost.Part(
-        partition, from, through, throughEpoch, false, through >= endOffset ? endedAtMs : 0, taken);
+        partition, from, through, throughEpoch, false, through >= endOffset ? endedAtMs : 0, taken, from < compactedUntil);
   }
 
   static Message messageOf(ConsumerRecord<byte[], byte[]> it) {

@@ -15,6 +15,7 @@ import obligo.model.BadInput;
 import obligo.sources.TopicPost;
 import obligo.sources.TopicPost.Part;
 import obligo.sources.TopicPost.Trouble;
+import org.jspecify.annotations.Nullable;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -39,6 +40,7 @@ final class TopicFacts implements AutoCloseable {
   private final String topic;
   private final TrustedBrokers brokers;
   private final Admin admin;
+  private @Nullable RemovedRecords removed;
 
   TopicFacts(Clients anywhere) throws InterruptedException {
     topic = anywhere.topic().name();
@@ -103,6 +105,14 @@ final class TopicFacts implements AutoCloseable {
                 + unwritable);
   }
 
+  /** Asks the leaders of the last description. */
+  void lookForRemovedRecords(List<RemovedRecords.Search> searches) {
+    if (removed == null) {
+      removed = clients().removedRecords(brokers::leaders);
+    }
+    removed.run(searches);
+  }
+
   /** Past any transaction that is open, so a consumer that has come so far waits for none. */
   Map<Integer, ListOffsetsResultInfo> ends(Collection<Integer> partitions)
       throws InterruptedException {
@@ -165,6 +175,9 @@ final class TopicFacts implements AutoCloseable {
 
   @Override
   public void close() {
+    if (removed != null) {
+      removed.close();
+    }
     admin.close(Clients.TIME_TO_CLOSE);
     brokers.close();
   }

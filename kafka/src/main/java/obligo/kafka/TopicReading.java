@@ -398,6 +398,7 @@ final class TopicReading implements AutoCloseable {
       TopicPosition saved, List<Integer> wanted, Map<Integer, ListOffsetsResultInfo> ends) {
     long endedAtMs = cutsIdle ? saved.nowMs() : 0;
     wanted.removeIf(it -> !buffer(it).hasNews() && !(cutsIdle && isFetched(it, ends)));
+    searchTheHoles(wanted);
     long least = POST_BYTES / 2 / Math.max(1, wanted.size());
     ToLongFunction<Integer> demand =
         it -> Math.min(buffer(it).bytes(), buffer(it).shareOfAtLeast(least));
@@ -415,6 +416,23 @@ final class TopicReading implements AutoCloseable {
       }
     }
     return parts;
+  }
+
+  /** Takes out the partitions whose holes cannot be explained just now. */
+  private void searchTheHoles(List<Integer> wanted) {
+    List<RemovedRecords.Search> searches =
+        wanted.stream().flatMap(it -> buffer(it).searchOfItsHoles().stream()).toList();
+    facts.lookForRemovedRecords(searches);
+    for (RemovedRecords.Search search : searches) {
+      if (search.hasFoundSome()) {
+        LOG.warn("{}-{} was compacted. All that is unsealed is a gap", topic, search.partition());
+      }
+      if (search.isOver()) {
+        buffer(search.partition()).noteSearch(search.hasFoundSome());
+      } else {
+        wanted.remove(Integer.valueOf(search.partition()));
+      }
+    }
   }
 
   private PartitionBuffer buffer(int partition) {

@@ -1307,7 +1307,7 @@ components:
             properties:
               from_ms: {type: integer, format: int64}
               until_ms: {type: integer, format: int64}
-        assumes: {type: array, items: {enum: [LATENESS, ANY_WRITERS, KAFKA, IDLE_CUT, ARRIVAL]}, description: The assumptions that its seals rest on. Exact writers need none.}
+        assumes: {type: array, items: {enum: [LATENESS, ANY_WRITERS, KAFKA, PAUSES, IDLE_CUT, ARRIVAL]}, description: The assumptions that its seals rest on. Exact writers need none.}
         last_passed_over: {type: object, additionalProperties: {type: integer, format: int64}, description: "By the hash of an undeclared type, the last epoch in which it was passed over."}
         known_types:
           description: For each change that declared events, how many types there were then, and from which epoch on it has saved them all.

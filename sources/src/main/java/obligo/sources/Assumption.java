@@ -21,8 +21,12 @@ public enum Assumption {
       Source::isByClock),
   KAFKA(
       "\"from\": \"kafka\"",
-      "producers drop nothing in an outage within \"max_outage\", and Kafka loses or compacts nothing unseen",
+      "producers drop nothing in an outage within \"max_outage\", and Kafka loses nothing before it is read",
       Source::isOfATopic),
+  PAUSES(
+      "a topic without \"ticks\": true",
+      "a partition that has paused for over \"max_outage\" twice of late, or has \"ticks\": false, drops nothing in its pauses",
+      source -> source.isOfATopic() && !source.takesSilenceForIdleness() && source.requireKafka().ticks() != Source.Ticks.WRITTEN),
   IDLE_CUT(
       "\"idle\": \"cut\"",
       "no producer is cut off from the brokers, and the nodes' clocks are right at first",

@@ -10,7 +10,8 @@ import java.util.List;
  * any unusual pause among those casts doubt.
  *
  * <p>A producer of records without keys fills one partition after another. So a hole casts no doubt
- * if another partition woke up just as this one fell silent.
+ * if another partition woke up just as this one fell silent. Nor does it if the partition's {@link
+ * LongPauses} explain it, unless the brokers may have failed.
  */
 final class PartitionHoles {
   /** Times that are closer make one step, so that a burst does not wipe out the usual pause. */
@@ -21,10 +22,14 @@ final class PartitionHoles {
   private final long latenessMs;
   private final LostTimes.Span overdue;
   private final List<LostTimes.Span> found = new ArrayList<>();
+  private final Source.Ticks ticks;
   private Rhythm rhythm;
+  private LongPauses pauses;
 
   PartitionHoles(
-      Offsets offsets, int partition, Source.Kafka kafka, long latenessMs, LostTimes.Span overdue) {
+      Offsets offsets, int partition, Source.Kafka kafka, long latenessMs, LostTimes.Span overdue, LongPauses pauses) {
+    this.pauses = pauses;
+    ticks = kafka.ticks();
     this.offsets = offsets;
     this.overdue = overdue;
     rhythm = offsets.of(partition).rhythm();
@@ -36,7 +41,12 @@ final class PartitionHoles {
   void wrote(long timeMs, long timestampMs, long nowMs) {
     long pauseMs = timeMs - rhythm.reachedMs();
     if (pauseMs >= SHORTEST_STEP_MS) {
-      boolean isOrdinary = rhythm.reachedMs() > 0 && !leapsTo(timeMs);
+      // Were a pause that is only excused taken for ordinary, it would hide those of outages.
+      boolean isExtraordinary = rhythm.suggestsALoss(pauseMs, safeMs) && isExpected();
+      boolean isOrdinary = rhythm.reachedMs() > 0 && !leapsTo(timeMs) && !isExtraordinary;
+      if (rhythm.reachedMs() > 0 && pauseMs > safeMs && !touchesOverdueRecords(timeMs)) {
+        pauses = pauses.and(rhythm.reachedMs(), timeMs);
+      }
       long writtenMs = Rhythm.isLive(timestampMs, timeMs, latenessMs) ? timestampMs : nowMs;
       rhythm =
           rhythm
@@ -52,8 +62,8 @@ final class PartitionHoles {
 
   private boolean leapsTo(long timeMs) {
     long holeMs = timeMs - rhythm.reachedMs();
-    boolean isLoss =
-        (rhythm.suggestsALoss(holeMs, safeMs) || skipsOverdueRecords(timeMs)) && !isTakenOver();
+    boolean isUnexpected = rhythm.suggestsALoss(holeMs, safeMs) && !isExpected();
+    boolean isLoss = (isUnexpected || skipsOverdueRecords(timeMs)) && !isTakenOver();
     if (isLoss) {
       // Records are out of order by up to the lateness, on either side.
       found.add(new LostTimes.Span(rhythm.reachedMs() - latenessMs, timeMs + latenessMs));
@@ -64,10 +74,18 @@ final class PartitionHoles {
     return isLoss;
   }
 
+  private boolean isExpected() {
+    return pauses.explainOneFrom(rhythm.reachedMs(), ticks);
+  }
+
   private boolean skipsOverdueRecords(long timeMs) {
     return rhythm.isSteady()
         && timeMs - rhythm.reachedMs() > rhythm.slackMs()
-        && timeMs + latenessMs > overdue.fromMs()
+        && touchesOverdueRecords(timeMs);
+  }
+
+  private boolean touchesOverdueRecords(long timeMs) {
+    return timeMs + latenessMs > overdue.fromMs()
         && rhythm.reachedMs() - latenessMs < overdue.untilMs();
   }
 
@@ -80,6 +98,10 @@ final class PartitionHoles {
 
   Rhythm rhythm() {
     return rhythm;
+  }
+
+  LongPauses pauses() {
+    return pauses;
   }
 
   /** The times that must end as gaps. */

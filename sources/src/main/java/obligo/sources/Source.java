@@ -39,7 +39,14 @@ public record Source(
    * @param cutsIdle whether a partition that has been read to its end counts as up to date
    * @param maxOutageMs the longest outage of the brokers in which producers drop nothing
    */
-  public record Kafka(Topic topic, boolean cutsIdle, long maxOutageMs) {}
+  public record Kafka(Topic topic, boolean cutsIdle, long maxOutageMs, Ticks ticks) {}
+
+  /** Whether a topic's producers write to each partition all the time, and so never pause. */
+  public enum Ticks {
+    WRITTEN,
+    NONE,
+    UNSTATED
+  }
 
   /**
    * Where a record has its parts.

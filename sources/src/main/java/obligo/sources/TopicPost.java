@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * post    = problem knownId name id partitions isCompacted trouble epochs answeredAfter watchedFor keptFrom count end* count part*
- * part    = partition from next leaderEpoch followsLoss idleAt count message*
+ * part    = partition from next leaderEpoch followsLoss idleAt count message* wasCompacted
  * message = offset leaderEpoch timestamp isTooLarge hasValue value?
  * </pre>
  *
@@ -86,6 +86,7 @@ public record TopicPost(
    * @param leaderEpoch that of what lies just before {@code next}
    * @param followsLoss whether some that belong before {@code next} are gone
    * @param idleAtMs a time of the node's at which the partition ended before {@code next}, or 0
+   * @param wasCompacted whether some may have been removed from among them
    */
   public record Part(
       int partition,
@@ -94,7 +95,13 @@ public record TopicPost(
       int leaderEpoch,
       boolean followsLoss,
       long idleAtMs,
-      List<Message> messages) {
+      List<Message> messages,
+      boolean wasCompacted) {
+    /** One from which nothing was removed. */
+    public Part(int partition, long from, long next, int leaderEpoch, boolean followsLoss, long idleAtMs, List<Message> messages) {
+      this(partition, from, next, leaderEpoch, followsLoss, idleAtMs, messages, false);
+    }
+
     /** One that only moves its partition to another offset. */
     public static Part leap(int partition, long from, long next, boolean followsLoss) {
       return new Part(partition, from, next, NO_LEADER_EPOCH, followsLoss, 0, List.of());
@@ -166,6 +173,7 @@ public record TopicPost(
       out.writeVarint(part.idleAtMs);
       out.writeVarint(part.messages.size());
       part.messages.forEach(message -> write(message, out));
+      out.writeBool(part.wasCompacted);
     }
     return out.toByteArray();
   }
@@ -209,7 +217,8 @@ public record TopicPost(
               in.readInt() - 1,
               in.readBool(),
               in.readAtMost(Long.MAX_VALUE),
-              readMessages(in, memory)));
+              readMessages(in, memory),
+              in.readBool()));
     }
     in.expectEnd();
     return new TopicPost(

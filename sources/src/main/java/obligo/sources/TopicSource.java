@@ -61,6 +61,8 @@ public final class TopicSource {
   /** The partitions whose next record has been seen, and not taken. */
   private final Set<Integer> withMore = new HashSet<>();
 
+  private final Map<Integer, LongPauses> pauses = new TreeMap<>();
+
   private String problem = "";
   private long heardMs;
   private long refusedMs;
@@ -116,6 +118,9 @@ public final class TopicSource {
       live.firstWatch().beginsBy(post.keptFromMs());
     }
     List<TopicRecords> readable = isReadable ? parts : List.of();
+    if (readable.stream().anyMatch(it -> it.part().wasCompacted())) {
+      loseAllThatIsUnsealed(nowMs);
+    }
     boolean scans = watch.scan().isUnderWay();
     if (scans) {
       readable.forEach(watch.scan()::take);
@@ -205,14 +210,14 @@ public final class TopicSource {
     boolean isReplaced = offsets.isReplacedBy(topic);
     if (isReplaced) {
       watch.dropTheScan();
+      pauses.clear();
       lastLossMs = nowMs;
       // The slowest of the old partitions may be gone, and no longer hold the seals back.
       IntStream.range(0, offsets.partitions()).forEach(it -> live.noteLoss(greatestMs(it) + 1));
     }
     if ((isReplaced && !topic.name().equals(offsets.name()))
         || (offsets.isCompacted() && !topic.isCompacted())) {
-      // No record says what another topic still held, or where compaction has left holes.
-      live.noteLoss(nowMs + live.latenessMs() + 1);
+      loseAllThatIsUnsealed(nowMs);
     }
     if (offsets.describe(topic)) {
       flaws.clear();
@@ -222,6 +227,11 @@ public final class TopicSource {
       frontiers.keepOnly(offsets.writers());
       journal.accept(live.noteOffsets(offsets.writers(), nowMs));
     }
+  }
+
+  /** No record says what another topic still held, or what compaction has removed. */
+  private void loseAllThatIsUnsealed(long nowMs) {
+    live.noteLoss(nowMs + live.latenessMs() + 1);
   }
 
   /** A post cannot be taken now. Its messages wait in Kafka. */
@@ -484,6 +494,7 @@ public final class TopicSource {
               nowMs,
               () -> {
                 offsets.set(part.partition(), mark);
+                pauses.put(part.partition(), holes.pauses());
                 holes.found().forEach(it -> live.doubts().addGap(it.fromMs(), it.untilMs()));
                 frontiers.wrote(writer, credible.greatest(taken, end + 1));
                 frontiers.isAlive(writer, idleAtMs);
@@ -501,7 +512,8 @@ public final class TopicSource {
               part.partition(),
               context.source().requireKafka(),
               live.latenessMs(),
-              watch.overdue());
+              watch.overdue(),
+              pauses.getOrDefault(part.partition(), LongPauses.NONE));
       for (int i = taken; i <= index && i < credible.known(); i++) {
         holes.wrote(credible.of(i), part.messages().get(i).timestampMs(), nowMs);
       }

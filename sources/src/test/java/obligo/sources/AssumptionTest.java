@@ -9,6 +9,14 @@ import org.junit.jupiter.api.Test;
 
 class AssumptionTest {
   @Test
+  void onlyTicksFreeATopicFromTheAssumptionAboutItsPauses() {
+    String topic = TopicSourceTest.TOPIC + ", 'time': 'record'";
+    assertThat(Assumption.of(Shop.source(topic))).contains(Assumption.PAUSES);
+    assertThat(Assumption.of(Shop.source(topic + ", 'ticks': false"))).contains(Assumption.PAUSES);
+    assertThat(Assumption.of(Shop.source(topic + ", 'ticks': true"))).doesNotContain(Assumption.PAUSES);
+  }
+
+  @Test
   void eachSettingThatGuessesIsNamedWithItsPlaces() {
     SequencedMap<String, List<Assumption>> byPlace = new TreeMap<>();
     byPlace.put("exact", new TestNode(ExactWritersTest.ONE).status().assumes());

@@ -10,7 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import obligo.sources.TopicPost.Brokers;
 import obligo.sources.TopicPost.Description;
 import obligo.sources.TopicPost.Message;
@@ -230,6 +232,104 @@ class DroppedRecordsTest {
     }
     assertThat(node.sealedUntilMs()).isGreaterThan(2_300_000);
     assertThat(node.gaps()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "with {0}, {1} of 6 pauses")
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {"'idle': 'wait' | 2", "'ticks': false | 0", "'ticks': true | 6"})
+  void pausesAreGapsOnlyUntilTheyHaveBecomeAHabit(String member, int gaps) {
+    begin(TOPIC + ", " + member);
+    writeBursts(7);
+    assertThat(node.sealedUntilMs()).isGreaterThan(790_000);
+    assertThat(node.gaps().stream().filter(it -> it % 120_000 == 0)).hasSize(gaps);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {TOPIC, TOPIC + ", 'ticks': false"})
+  void noHabitExplainsAHoleInWhichTheBrokersMayHaveFailed(String members) {
+    begin(members);
+    writeBursts(4);
+    node.restartAll(100_000, 0);
+    epochs++;
+    readUntil(600_000, 1000);
+    assertThat(node.gaps()).contains(480_000L);
+  }
+
+  @Test
+  void aHabitIsForgottenOnceThePartitionHasLongBeenSteady() {
+    begin(TOPIC);
+    writeBursts(3);
+    readUntil(1_400_000, 1000);
+    readUntil(1_500_000, 0);
+    readUntil(1_520_000, 1000);
+    assertThat(node.gaps()).contains(1_450_000L);
+  }
+
+  @Test
+  void outagesOfTheBrokersMakeNoHabit() {
+    begin(TOPIC);
+    for (long timeMs = 100_000; timeMs < 500_000; timeMs += 200_000) {
+      readUntil(timeMs, 1000);
+      failUntil(timeMs + 100_000, Trouble.UNWRITABLE);
+    }
+    readUntil(500_000, 1000);
+    readUntil(600_000, 0);
+    readUntil(620_000, 1000);
+    assertThat(node.gaps()).contains(550_000L);
+  }
+
+  /** Each lasts 20 s, and one begins every two minutes from the first on. */
+  private void writeBursts(int count) {
+    for (int burst = 0; burst < count; burst++) {
+      readUntil(60_000 + 120_000L * burst, 0);
+      readUntil(80_000 + 120_000L * burst, 1000);
+    }
+  }
+
+  /** Each producer writes twice a second, and picks one of six partitions for each 55 records. */
+  @ParameterizedTest(name = "with {0}: at first {1}, later {2}")
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {"'idle': 'wait' | true | false", "'ticks': false | false | false", "'ticks': true | true | true"})
+  void slowProducersWithoutKeysGetNoGapOnceTheirPartitionsAreKnown(
+      String member, boolean hasEarlyGaps, boolean hasLaterGaps) {
+    node = begun(TOPIC + ", " + member, 6);
+    var random = new Random(1);
+    List<List<Message>> logs = Stream.<List<Message>>generate(ArrayList::new).limit(6).toList();
+    int[] chosen = new int[3];
+    for (int step = 0; step < 2400; step++) {
+      node.runUntil(60_000 + 500L * step);
+      for (int producer = 0; producer < chosen.length; producer++) {
+        chosen[producer] = (step + 18 * producer) % 55 == 0 ? random.nextInt(6) : chosen[producer];
+      }
+      for (int number : IntStream.of(chosen).distinct().toArray()) {
+        logs.get(number).add(tick(logs.get(number).size(), node.nowMs));
+      }
+      if (step % 20 == 0) {
+        var at = node.topic().position(node.clock()).partitions();
+        node.feed(6, IntStream.range(0, 6).mapToObj(it -> unread(it, at.get(it).offset(), logs.get(it))).toList());
+      }
+    }
+    assertThat(node.sealedUntilMs()).isGreaterThan(900_000);
+    assertThat(node.gaps().stream().anyMatch(it -> it < 240_000)).isEqualTo(hasEarlyGaps);
+    assertThat(node.gaps().stream().anyMatch(it -> it >= 240_000)).isEqualTo(hasLaterGaps);
+  }
+
+  @Test
+  void allThatIsUnsealedIsAGapIfCompactionHasRemovedSomeMessages() {
+    begin(TOPIC);
+    readUntil(200_000, 1000);
+    node.restartAll(20_000, 0);
+    int from = log.size();
+    writeTicks(201_000, 220_000);
+    List<Message> left = log.subList(from + 1, log.size());
+    node.feed(1, List.of(new Part(0, from, log.size(), 0, false, 0, left, true)));
+    node.failOverFor(0);
+    readUntil(400_000, 1000);
+    assertThat(node.gaps()).contains(199_000L, 201_000L, 220_000L).doesNotContain(230_000L);
   }
 
   private static Part unread(int partition, long from, List<Message> all) {

@@ -29,6 +29,7 @@ import obligo.sources.TopicPosition.Partition;
 import obligo.sources.TopicPost;
 import obligo.sources.TopicPost.Part;
 import obligo.testbed.sources.Broker;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -55,7 +56,7 @@ class TopicReadingTest {
   @BeforeAll
   void start(@TempDir Path folder) throws IOException, InterruptedException {
     this.folder = folder;
-    broker = new Broker(folder);
+    broker = new Broker(folder, "log.cleaner.backoff.ms=200\n");
     Files.writeString(
         folder.resolve("k.properties"),
         broker.properties(Broker.PASSWORD) + "default.api.timeout.ms=100000\n");
@@ -127,12 +128,68 @@ class TopicReadingTest {
     try (TopicReading reading = reading("later")) {
       assertThat(awaitPost(reading, 0, 0, it -> !it.parts().isEmpty()).topic().isCompacted())
           .isFalse();
-      var compact =
-          new AlterConfigOp(new ConfigEntry("cleanup.policy", "compact"), AlterConfigOp.OpType.SET);
-      var topic = new ConfigResource(ConfigResource.Type.TOPIC, "later");
-      broker.admin().incrementalAlterConfigs(Map.of(topic, List.of(compact))).all().get();
+      set("later", "cleanup.policy", "compact");
       assertThat(awaitPost(reading, 0, 0, it -> it.parts().isEmpty()).topic().isCompacted())
           .isTrue();
+    }
+  }
+
+  private void set(String topic, String name, String value) throws Exception {
+    var change = new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET);
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    broker.admin().incrementalAlterConfigs(Map.of(resource, List.of(change))).all().get();
+  }
+
+  /** Offset 0 is a batch of its own, and offset 2 lies within one. */
+  @Test
+  void recordsThatWereCompactedWhileNobodyReadAreReported() throws Exception {
+    var settings = Map.of("segment.ms", "1", "min.cleanable.dirty.ratio", "0");
+    broker.admin().createTopics(List.of(new NewTopic("unseen", 1, (short) 1).configs(settings))).all().get();
+    long timeMs = bornMs - 1000;
+    try (var producer = broker.producer(Map.of("linger.ms", 10_000))) {
+      for (String keys : List.of("a", "bcd", "ac", "e")) {
+        timeMs += 100;
+        for (String key : keys.split("", keys.length())) {
+          var _ = producer.send(new ProducerRecord<>("unseen", 0, timeMs, key, at(bornMs)));
+        }
+        producer.flush();
+      }
+    }
+    assertThat(firstPart("unseen", 0, TopicPost.NO_LEADER_EPOCH).wasCompacted()).isFalse();
+    set("unseen", "cleanup.policy", "compact");
+    try (var consumer = clients("unseen").consumer()) {
+      for (List<Long> left = new ArrayList<>(List.of(0L)); left.contains(0L) || left.contains(2L); ) {
+        left.clear();
+        new OffsetRange(new TopicPartition("unseen", 0), 0, 7).read(consumer, it -> left.add(it.offset()));
+      }
+    }
+    set("unseen", "cleanup.policy", "delete");
+
+    assertThat(firstPart("unseen", 0, TopicPost.NO_LEADER_EPOCH).wasCompacted()).isTrue();
+    assertThat(firstPart("unseen", 1, TopicPost.NO_LEADER_EPOCH).wasCompacted()).isTrue();
+    assertThat(firstPart("unseen", 3, TopicPost.NO_LEADER_EPOCH).wasCompacted()).isFalse();
+    assertThat(beginsWithALoss("unseen", bornMs)).isTrue();
+  }
+
+  @Test
+  void theHolesThatTransactionsLeaveAreNoCompaction() throws Exception {
+    broker.create("holes", 1);
+    try (var producer = broker.producer(Map.of("transactional.id", "holes"))) {
+      producer.initTransactions();
+      for (int size : List.of(10, 100_000, 20)) {
+        producer.beginTransaction();
+        producer.send(new ProducerRecord<>("holes", "x".repeat(size))).get();
+        if (size > 20) {
+          producer.abortTransaction();
+        } else {
+          producer.commitTransaction();
+        }
+      }
+    }
+    try (TopicReading reading = reading("holes")) {
+      Part part = awaitPost(reading, 0, 0, it -> it.parts().stream().anyMatch(its -> its.next() == 6)).parts().getFirst();
+      assertThat(part.messages()).map(TopicPost.Message::offset).containsExactly(0L, 4L);
+      assertThat(part.wasCompacted()).isFalse();
     }
   }
 
