@@ -10,7 +10,9 @@
 
 **Test.** `SecondReadingTest`.
 
-**Still open.** `aLateMessageThatTheLostJournalReadBeforeItsLastSealIsNotSavedAgain` shows it. The lost journal may have read on before that seal, as when another partition was slower. A message there that is later than the stated lateness was then judged, and now counts again as a late event, which raises an alert. So does history that a source with `"cut"` was still catching up on. With `--journal sites` no offsets are lost.
+## A straggler then counted twice
+
+The lost journal may have read on before that seal, as when another partition was slower. A message there that is later than the stated lateness was then judged, and counted again as a late event. So did history that a source with `"cut"` was still catching up on. With `--journal sites` no offsets are lost.
 
 **No second reading can mend that.** Take a partition with a tick at 7 s and then a payment at 4 s, and a log that has judged 5 s. The lost journal sealed either before it read the payment or after. A payment is no trigger, so the topic and the verdict log can be the same in both runs. It must count in one, and not in the other.
 
@@ -21,8 +23,4 @@
 | Take such a message only once its partition's progress, less the lateness, is sealed. It is then never judged early. | The records that a producer kept during an outage are such messages, and were no longer in time. Three cases of `UnseenTopicTimeTest` failed for that, so an ordinary outage would give false verdicts. |
 | Let no seal end between such a message's epoch and that progress. | With one message 3 s late in each post and a lateness of 2 s, these spans overlap. None of five minutes of traffic was sealed. |
 
-What is left is to save the offsets outside the site before each such seal. That puts another site's log in the way of the seals, as `--journal sites` does, and was not built.
-
-So the proof holds for any second reading, but not for any design. The offsets could also travel with the node's watermark into the verdict log, which would add no wait. That changes the journal, the engine and the log, and was not built either. Every such message breaks the assumption of `"lateness"`, which `check` and `status` name, or was kept by a producer in an outage.
-
-The fix stays, since the old bug was worse. It dropped any late message from before the loss with no sign, while a repeat raises an alert.
+So the offsets have to leave the site. See [bookmarks](../bookmarks.md), which fixed this.

@@ -38,6 +38,6 @@ The second row has another seed than the table above. What the default gives up 
 | Look for a leap in a producer's sequence numbers | A send that fails before its batch leaves gets no number |
 | Save the habit in the journal | A change of format, to spare two pauses after a failover |
 
-**A mistake.** At first an excused pause counted as an ordinary one of the `Rhythm`, whose slack then hid the hole of a power cut. `noHabitExplainsAHoleInWhichTheBrokersMayHaveFailed` found that.
+**A mistake.** At first an excused pause counted as an ordinary one of the `Rhythm`, whose slack would then have hidden the hole of a power cut. That was found by reading.
 
 **Tests.** `DroppedRecordsTest`.

@@ -20,6 +20,7 @@ import obligo.engine.rules.UrgentQueries;
 import obligo.engine.session.Sessions;
 import obligo.engine.settler.Settler;
 import obligo.formats.AddedTypes;
+import obligo.formats.BookmarkBytes;
 import obligo.language.State;
 import obligo.migration.OldInstances;
 import obligo.migration.OldStates;
@@ -74,6 +75,7 @@ public final class NodeMonitor implements Monitor {
   private long toldLowWatermark;
   private long plannedBefore = Epochs.FOREVER;
   private Schema schema;
+  private List<Long> bookmark = List.of();
   private long nowMs;
   private long oldestNews = RecordTimer.NEVER;
   private Consumer<Standing> watcher = _ -> {};
@@ -145,7 +147,8 @@ public final class NodeMonitor implements Monitor {
             producer.rulebook(),
             owner == null || journal.closed() ? Epochs.FOREVER : journal.next());
     if (producer.leased()) {
-      watcher.accept(new Standing(producer.pending().firstIncomplete(), plans.rulebook()));
+      bookmark = owner == null ? BookmarkBytes.inCheckpoint(producer.checkpoint()) : bookmark;
+      watcher.accept(new Standing(producer.pending().firstIncomplete(), plans.rulebook(), bookmark));
     }
     if (owner == null && producer.leased()) {
       var late =

@@ -1,5 +1,6 @@
 package obligo.engine;
 
+import java.util.List;
 import obligo.language.Rulebook;
 
 /**
@@ -8,5 +9,6 @@ import obligo.language.Rulebook;
  * @param nextEpoch the first whose instances it has yet to start. A journal that does not reach it
  *     has lost epochs
  * @param rulebook the versions that it has heard of, which may declare more events
+ * @param bookmark the last that the log had when it gave the lease, or empty
  */
-public record Standing(long nextEpoch, Rulebook rulebook) {}
+public record Standing(long nextEpoch, Rulebook rulebook, List<Long> bookmark) {}

@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  * instance may be shared by threads.
  *
  * <pre>
- * batch = flags epoch offset (through - epoch) count (late | marks)? event*      all varints
+ * batch = flags epoch offset (through - epoch) count (late | marks)? bookmark? event*    all varints
  * flags = end (2 bits) | restate &lt;&lt; 2 | close &lt;&lt; 3 | has late &lt;&lt; 4 | has marks &lt;&lt; 5
+ *       | has bookmark &lt;&lt; 6            only if stored: see {@link BookmarkBytes}
  * marks = count (least (most - least))* (firstTurn &lt;&lt; 1 | keepsStates)     only if stored
  * late  = count                       in their place, in version 6 of the journal
  * event = (type + 1) field*           in the order declared; 0 alone is an undeclared event
@@ -41,6 +42,7 @@ public final class BatchBytes {
   private static final int CLOSE = 8;
   private static final int HAS_LATE = 16;
   private static final int HAS_MARKS = 32;
+  private static final int HAS_BOOKMARK = 64;
   private static final int MOST_RECENT_TEXTS = 2048;
   private static final int USUAL_EVENT_BYTES = 28;
 
@@ -108,7 +110,8 @@ public final class BatchBytes {
         ENDS.indexOf(batch.end())
             | (batch.restate() ? RESTATE : 0)
             | (batch.close() ? CLOSE : 0)
-            | (hasMarks ? HAS_MARKS : 0));
+            | (hasMarks ? HAS_MARKS : 0)
+            | (batch.marks().bookmark().isEmpty() ? 0 : HAS_BOOKMARK));
     out.writeVarint(batch.epoch());
     out.writeVarint(batch.offset());
     out.writeVarint(batch.through() - batch.epoch());
@@ -128,6 +131,9 @@ public final class BatchBytes {
       out.writeVarint(delay.most() - delay.least());
     }
     out.writeVarint(2L * marks.firstTurn() + (marks.keepsStates() ? 1 : 0));
+    if (!marks.bookmark().isEmpty()) {
+      BookmarkBytes.write(marks.bookmark(), out);
+    }
   }
 
   private static Batch.Marks readMarks(int flags, int events, ByteReader in) {
@@ -144,7 +150,8 @@ public final class BatchBytes {
       delays.add(new Batch.Delay(least, least + in.readVarint()));
     }
     long ofStates = in.readAtMost(2L * events + 1);
-    return new Batch.Marks(delays, (int) (ofStates / 2), ofStates % 2 == 1);
+    List<Long> bookmark = (flags & HAS_BOOKMARK) == 0 ? List.of() : BookmarkBytes.read(in);
+    return new Batch.Marks(delays, (int) (ofStates / 2), ofStates % 2 == 1, bookmark);
   }
 
   public Batch read(ByteReader in) {
@@ -153,7 +160,7 @@ public final class BatchBytes {
 
   /** The same, telling {@code memory} of the heap that it takes. See {@link DecodedSize}. */
   Batch read(ByteReader in, LongConsumer memory) {
-    int flags = in.readBelow(2 * (isStored ? HAS_MARKS : CLOSE));
+    int flags = in.readBelow(2 * (isStored ? HAS_BOOKMARK : CLOSE));
     if ((flags & END_BITS) >= ENDS.size()) {
       throw in.bad("no batch ends that way");
     }

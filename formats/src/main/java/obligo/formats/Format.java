@@ -73,6 +73,9 @@ public enum Format {
   /** The residuals that a hub logs. Version 3 adds the late events. */
   HUB_CHECKPOINT(Scope.STORED, 'H', 1, 3),
 
+  /** How far a node had read its topic, which the verdict log keeps as the node's checkpoint. */
+  BOOKMARK(Scope.STORED, 'M', 1),
+
   /** The states that a node's settler saves. */
   NODE_CHECKPOINT(Scope.STORED, 'N', 1),
   /**

@@ -40,9 +40,15 @@ public record Batch(
    * @param firstTurn the index of the first event that counts for states. Earlier ones came before
    *     its restatement
    * @param keepsStates whether it lacks no change of a state, though it is a gap
+   * @param bookmark how far the source had read when it sealed the epoch, or empty. The verdict log
+   *     keeps the last one, for a source whose journal is lost
    */
-  public record Marks(List<Delay> delays, int firstTurn, boolean keepsStates) {
+  public record Marks(List<Delay> delays, int firstTurn, boolean keepsStates, List<Long> bookmark) {
     public static final Marks NONE = new Marks(List.of(), 0, false);
+
+    public Marks(List<Delay> delays, int firstTurn, boolean keepsStates) {
+      this(delays, firstTurn, keepsStates, List.of());
+    }
   }
 
   /** One whose events all happened in its epoch. */
@@ -65,6 +71,11 @@ public record Batch(
   /** Closes a node where it stands, without ending another epoch. */
   public static Batch closing(Position at) {
     return new Batch(at.epoch(), at.offset(), List.of(), End.MORE, at.epoch(), false, true);
+  }
+
+  public Batch withBookmark(List<Long> bookmark) {
+    var more = new Marks(marks.delays, marks.firstTurn, marks.keepsStates, bookmark);
+    return new Batch(epoch, offset, events, end, through, restate, close, more);
   }
 
   /** How many of its first events may have happened before its epoch. */

@@ -19,9 +19,13 @@ final class FakeTopic {
   }
 
   void add(String record) {
+    add(record, System.currentTimeMillis());
+  }
+
+  void add(String record, long timestampMs) {
     byte[] value = record.replace('\'', '"').getBytes(UTF_8);
     messages.add(
-        new TopicPost.Message(messages.size(), 0, System.currentTimeMillis(), false, value));
+        new TopicPost.Message(messages.size(), 0, timestampMs, false, value));
   }
 
   void feed(String node, List<String> seats) {

@@ -234,11 +234,17 @@ class LostSiteTest {
       var topic = new FakeTopic(cluster);
       topic.add("{'type':'ask','id':1}");
       Await.until("all judge the first", () -> judged(cluster, topic, SEATS).size() == 3);
+      // It lies further behind the last tick than the lateness, so only a bookmark shows it judged.
+      long stragglerMs = System.currentTimeMillis();
+      Await.until("its time has passed", () -> System.currentTimeMillis() > stragglerMs + 500);
+      topic.add("{'type':'tick'}");
+      topic.add("{'type':'ask','id':4}", stragglerMs);
+      Await.until("all judge it", () -> judgedWithNoTick(cluster, topic, SEATS).size() == 6);
       WEST.parallelStream().forEach(cluster::stop);
       loseTheWest(cluster);
       topic.add("{'type':'ask','id':2}");
       Await.until(
-          "b has a stand-in", () -> judged(cluster, topic, Map.of("c", OTHERS)).size() == 4);
+          "b has a stand-in", () -> judged(cluster, topic, Map.of("c", OTHERS)).size() == 7);
 
       replaceTheWest(cluster, 1);
       Await.until(
@@ -253,7 +259,7 @@ class LostSiteTest {
           "all judge the third",
           () -> judged(cluster, topic, SEATS).containsAll(List.of("a 3", "b 3", "c 3")));
 
-      assertThat(judged(cluster, topic, SEATS)).hasSize(9).doesNotHaveDuplicates();
+      assertThat(judged(cluster, topic, SEATS)).hasSize(12).doesNotHaveDuplicates();
     }
   }
 
@@ -393,6 +399,11 @@ class LostSiteTest {
   private static List<String> judged(
       LocalServers cluster, FakeTopic topic, Map<String, List<String>> seats) {
     topic.add("{'type':'tick'}");
+    return judgedWithNoTick(cluster, topic, seats);
+  }
+
+  private static List<String> judgedWithNoTick(
+      LocalServers cluster, FakeTopic topic, Map<String, List<String>> seats) {
     seats.forEach(topic::feed);
     return cluster
         .get("c", "/v1/verdicts")

@@ -354,7 +354,7 @@ public final class LiveSource {
   public List<Batch> due(long takenUntilMs, long nowMs) {
     advanceTo(nowMs);
     batcher.noteDeclaredTypes(state.counts.passedOver() > 0);
-    return sealer.due(takenUntilMs, nowMs);
+    return state.offsets.bookmarks.addTo(sealer.due(takenUntilMs, nowMs));
   }
 
   /**
@@ -370,6 +370,7 @@ public final class LiveSource {
   public Seal seal(List<Batch> batches) {
     long fromMs = sealedUntilMs();
     batcher.sealed(batches);
+    state.offsets.bookmarks.noteSealed(batches);
     if (fromMs < state.lostUntilMs) {
       state.lost.add(fromMs, Math.min(state.lostUntilMs, sealedUntilMs()));
     }

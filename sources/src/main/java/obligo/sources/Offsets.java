@@ -83,6 +83,9 @@ final class Offsets {
   private long scannedUntilMs;
   private BrokerTrouble trouble = new BrokerTrouble();
 
+  /** These are not saved with the offsets. */
+  final Bookmarks bookmarks = new Bookmarks(this);
+
   /** Empty if an earlier version saved these. */
   String name() {
     return name;

@@ -1,18 +1,22 @@
 package obligo.sources;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Sorts the records of a topic that is read again, because its offsets were lost with the journal.
  * That journal had judged the epochs before some first one. To seal those, it must have read each
- * partition until that had passed them by the lateness. Of what follows there, nothing shows that
- * it was read, so a record with a judged time is then late, and is not passed over.
+ * partition until that had passed them by the lateness. If it read on, its {@link Bookmarks} say how
+ * far. A record with a judged time that lies beyond both is late, and is not passed over.
  */
 final class SecondReading {
   private final Source source;
   private final Frontiers frontiers;
+  private final Bookmarks bookmarks;
+  private final Supplier<List<Long>> ends;
   private final boolean cutsIdle;
   private final long beginningMs;
   private final long lostFromMs;
@@ -23,8 +27,12 @@ final class SecondReading {
   /** The partitions that have come to a late record. */
   private final Set<String> withALateOne = new HashSet<>();
 
-  SecondReading(SourceContext context, Frontiers frontiers, long firstUnjudgedEpoch) {
-    this.frontiers = frontiers;
+  /** {@code ends} gives where the partitions last ended, or nothing. */
+  SecondReading(LiveSource live, long firstUnjudgedEpoch, Supplier<List<Long>> ends) {
+    this.ends = ends;
+    SourceContext context = live.context();
+    frontiers = live.frontiers();
+    bookmarks = live.offsets().bookmarks;
     source = context.source();
     cutsIdle = source.requireKafka().cutsIdle();
     beginningMs = source.times().startMs(context.firstEpoch());
@@ -39,18 +47,29 @@ final class SecondReading {
    * @param unsavedMs the greatest time in the records before it that are not saved yet
    */
   Optional<SourceRecord> sort(
-      SourceRecord record, long writtenMs, String partition, long unsavedMs) {
+      SourceRecord record, TopicPost.Message message, int number, long unsavedMs) {
     if (record.timeMs() >= lostFromMs || !record.matters()) {
       return Optional.of(record);
     }
-    // An idle partition is cut at the present, so what is written later comes after that cut.
-    long reachedMs =
-        cutsIdle ? Math.max(writtenMs, claimedBy(partition)) : frontiers.writtenBy(partition);
-    if (Math.max(reachedMs, unsavedMs) < readUntilMs) {
+    String partition = Integer.toString(number);
+    if (Math.max(reachedMs(message, partition), unsavedMs) < readUntilMs
+        || message.offset() < bookmarks.judgedBefore(number)) {
       return Optional.of(judged(record));
     }
     withALateOne.add(partition);
     return Optional.of(record).filter(_ -> !holdsUp(partition));
+  }
+
+  /** An idle partition is cut at the present, so what is written later comes after that cut. */
+  long reachedMs(TopicPost.Message message, String partition) {
+    return cutsIdle
+        ? Math.max(message.timestampMs(), claimedBy(partition))
+        : frontiers.writtenBy(partition);
+  }
+
+  /** Whether a partition that is held up waits for this message, which so must wait for none. */
+  boolean awaits(TopicPost.Message message, int partition) {
+    return !withALateOne.isEmpty() && message.offset() < bookmarks.judgedBefore(partition);
   }
 
   /** One that is {@linkplain #holdsUp held up} waits for the others to come so far. */
@@ -65,7 +84,8 @@ final class SecondReading {
 
   boolean holdsUp(String partition) {
     return withALateOne.contains(partition)
-        && !withALateOne.containsAll(frontiers.before(readUntilMs));
+        && (!withALateOne.containsAll(frontiers.before(readUntilMs))
+            || bookmarks.isAnyJudgedUnread(ends.get()));
   }
 
   /** Whether judged records could count again if the partition were taken for idle now. */

@@ -87,15 +87,19 @@ public final class TopicSource {
     this.offsets = live.offsets();
     this.frontiers = live.frontiers();
     this.journal = journal;
-    second = new SecondReading(context, frontiers, context.firstEpoch());
+    second = new SecondReading(live, context.firstEpoch(), List::of);
+    if (offsets.partitions() > 0) {
+      offsets.bookmarks.followAnotherLeader(nowMs + context.source().timing().maxAheadMs());
+    }
     heardMs = nowMs;
     lastLossMs = nowMs;
     watch = new TopicWatch(live, record -> forThisNode(record).matters(), nowMs);
   }
 
   /** For a topic that is read again, because its offsets were lost with the journal. */
-  public void passOverEpochsBefore(long epoch) {
-    second = new SecondReading(context, frontiers, epoch);
+  public void passOverEpochsBefore(long epoch, List<Long> bookmark) {
+    offsets.bookmarks.inherit(bookmark);
+    second = new SecondReading(live, epoch, () -> newestEnds);
   }
 
   /** Takes as much of a post as it can. */
@@ -445,12 +449,18 @@ public final class TopicSource {
       long unsavedMs = 0;
       for (int i = taken; i < credible.known(); i++) {
         SourceRecord record = forThisNode(read.records().get(i));
-        var sorted = second.sort(record, part.messages().get(i).timestampMs(), writer, unsavedMs);
-        if (credible.of(i) > horizonMs
-            || sorted.isEmpty()
-            || copies.mustWait(record, credible.of(i), part.partition())) {
+        TopicPost.Message message = part.messages().get(i);
+        var sorted = second.sort(record, message, part.partition(), unsavedMs);
+        boolean isAhead =
+            credible.of(i) > horizonMs || copies.mustWait(record, credible.of(i), part.partition());
+        if (sorted.isEmpty() || (isAhead && !second.awaits(message, part.partition()))) {
           break;
         }
+        offsets.bookmarks.noteTaken(
+            part.partition(),
+            sorted.get(),
+            second.reachedMs(message, writer),
+            context.source().timing().latenessMs());
         records.add(sorted.get());
         unsavedMs = Math.max(unsavedMs, credible.of(i));
       }

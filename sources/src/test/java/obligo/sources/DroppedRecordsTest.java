@@ -251,9 +251,9 @@ class DroppedRecordsTest {
   void noHabitExplainsAHoleInWhichTheBrokersMayHaveFailed(String members) {
     begin(members);
     writeBursts(4);
-    node.restartAll(100_000, 0);
+    node.runUntil(540_000);
     epochs++;
-    readUntil(600_000, 1000);
+    readUntil(700_000, 1000);
     assertThat(node.gaps()).contains(480_000L);
   }
 

@@ -7,7 +7,6 @@ import static obligo.sources.TopicSourceTest.part;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import obligo.golden.KnownBug;
 import obligo.sources.TopicPost.Message;
 import obligo.sources.TopicPost.Part;
 import org.junit.jupiter.api.Test;
@@ -38,7 +37,7 @@ class SecondReadingTest {
         .containsExactly(true, false);
     node.feed(2, List.of(part(1, 0, List.of(sale(1, 4_000), TICK))));
     node.failOverFor(0);
-    node.topic().passOverEpochsBefore(TestNode.FIRST_EPOCH + 50);
+    node.topic().passOverEpochsBefore(TestNode.FIRST_EPOCH + 50, List.of());
     node.feed(2, List.of(part(0, 1, rest)));
     assertThat(saved(node)).isEqualTo(1);
     assertThat(node.status().records().repeated()).isEqualTo(1);
@@ -63,18 +62,64 @@ class SecondReadingTest {
     assertThat(saved(node)).isZero();
   }
 
-  @Test
-  @KnownBug(value = "second-reading", fails = "saved again")
-  void aLateMessageThatTheLostJournalReadBeforeItsLastSealIsNotSavedAgain() {
+  @ParameterizedTest(name = "with a failover before its seal: {0}")
+  @ValueSource(booleans = {false, true})
+  void aLateMessageThatTheLostJournalReadBeforeItsLastSealIsNotSavedAgain(boolean failsOver) {
     List<Part> parts = List.of(part(0, 0, List.of(TICK, sale(1, 4_000))));
     TestNode lost = TopicSourceTest.begun(TOPIC + ", 'max_lateness': '2s'", 1);
     lost.feed(1, parts);
+    if (failsOver) {
+      lost.failOverFor(0);
+    }
     lost.runUntil(61_000);
     assertThat(lost.sealedEvents()).containsExactly("1@4000");
 
-    TestNode node = readingAgain(TOPIC, 1);
+    TestNode node = readingAgain(TOPIC, 1, lastBookmarkOf(lost));
     node.feed(1, parts);
     assertThat(saved(node)).as("saved again").isZero();
+    node.feed(1, List.of(part(0, 2, List.of(sale(2, 4_000)))));
+    assertThat(saved(node)).as("one that it had not read").isEqualTo(1);
+  }
+
+  @Test
+  void aLateMessageWaitsForTheJudgedStragglersOfOtherPartitions() {
+    Part first = part(0, 0, List.of(TICK, sale(1, 4_000)));
+    List<String> ofSecond = List.of(TICK, record("tick", 0, 16_000), sale(1, 4_000));
+    TestNode lost = TopicSourceTest.begun(TOPIC + ", 'max_lateness': '2s'", 2);
+    lost.feed(2, List.of(part(0, 0, List.of(TICK)), part(1, 0, ofSecond)));
+    lost.runUntil(61_000);
+    assertThat(lost.sealedEvents()).containsExactly("1@4000");
+
+    TestNode node = readingAgain(TOPIC, 2, lastBookmarkOf(lost));
+    node.feed(2, List.of(first, part(1, 0, ofSecond.subList(0, 1))));
+    node.feed(2, List.of(part(1, 1, ofSecond.subList(1, 3))));
+    node.feed(2, List.of(part(0, 1, List.of(sale(1, 4_000)))));
+    assertThat(saved(node)).isZero();
+    assertThat(node.status().records().repeated()).isEqualTo(1);
+  }
+
+  @Test
+  void aTopicWithNoStragglerSendsNoBookmark() {
+    TestNode node = TopicSourceTest.begun(TOPIC, 1);
+    node.feed(1, List.of(part(0, 0, List.of(sale(1, 4_000), sale(2, 2_500), TICK))));
+    node.runUntil(61_000);
+    assertThat(node.sealedEvents()).hasSize(2);
+    assertThat(node.batches).allMatch(it -> it.marks().bookmark().isEmpty());
+  }
+
+  @Test
+  void anotherTopicsBookmarkPassesOverNothing() {
+    TestNode node = readingAgain(TOPIC, 1, List.of(1L, 2L));
+    node.feed(1, List.of(part(0, 0, List.of(TICK, sale(1, 4_000)))));
+    assertThat(saved(node)).isEqualTo(1);
+  }
+
+  private static List<Long> lastBookmarkOf(TestNode node) {
+    return node.batches.stream()
+        .map(it -> it.marks().bookmark())
+        .filter(it -> !it.isEmpty())
+        .toList()
+        .getLast();
   }
 
   private static Part written(int partition, long offset, String line, long writtenMs) {
@@ -88,8 +133,12 @@ class SecondReadingTest {
   }
 
   private static TestNode readingAgain(String members, int partitions) {
+    return readingAgain(members, partitions, List.of());
+  }
+
+  private static TestNode readingAgain(String members, int partitions, List<Long> bookmark) {
     TestNode node = TopicSourceTest.begun(members, partitions);
-    node.topic().passOverEpochsBefore(TestNode.FIRST_EPOCH + 50);
+    node.topic().passOverEpochsBefore(TestNode.FIRST_EPOCH + 50, bookmark);
     return node;
   }
 }

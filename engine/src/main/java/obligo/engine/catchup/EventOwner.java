@@ -21,6 +21,7 @@ import obligo.engine.owner.SlowLanes;
 import obligo.engine.owner.Waits;
 import obligo.engine.rules.PlanCache;
 import obligo.engine.rules.Plans;
+import obligo.formats.BookmarkBytes;
 import obligo.logic.Evaluator;
 import obligo.logic.Facts;
 import obligo.model.BadInput;
@@ -307,13 +308,19 @@ public final class EventOwner {
             !pending.postponed().isEmpty()
                 || postpones()
                 || (pending.restFrom() == 0 && wouldStopItsSlices(epoch)));
-    if (pending.restFrom() > 0 || !pending.changes().mayAdd(selection)) {
+    List<Long> bookmark = epoch.marks().bookmark();
+    if (pending.restFrom() > 0 || !pending.changes().mayAdd(selection) || !bookmark.isEmpty()) {
       producer.writeNews(nowMs);
     }
     int most = LateTriggers.limitSlice(epoch, pending.restFrom(), paths.instancesASlice());
     FormerRules.Slice former = FormerRules.nextSlice(pending, epoch);
     owe(epoch, () -> pending.declare(epoch.epoch(), epoch.events(), former.end(), most, selection));
     pending.decideFormerRules(former.verdicts());
+    if (pending.restFrom() == 0 && !bookmark.isEmpty()) {
+      // With nothing else to report they make one record, so the log has both or neither.
+      producer.saveCheckpoint(BookmarkBytes.toCheckpoint(bookmark));
+      producer.writeNews(nowMs);
+    }
     present = epoch.epoch() + 1;
     long through = Math.min(epoch.through(), end - 1);
     if (pending.restFrom() == 0 && through > epoch.epoch()) {

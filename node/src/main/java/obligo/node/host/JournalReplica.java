@@ -447,6 +447,11 @@ public final class JournalReplica extends Replica {
     return afterStandIn.firstUnjudgedEpoch();
   }
 
+  /** How far its topic had been read for the epochs in the log. Empty until that has said. */
+  Optional<List<Long>> loggedBookmark() {
+    return core.standing().map(Standing::bookmark);
+  }
+
   /** As monitors count. Empty until its monitor has heard from the log. */
   Optional<Long> firstUnloggedEpoch() {
     return core.standing().map(Standing::nextEpoch);

@@ -48,6 +48,11 @@ final class SourceTerm {
     /** The events before this epoch were judged from a journal that is lost. */
     long firstUnjudgedEpoch();
 
+    /** The last bookmark among those epochs, or empty. */
+    default List<Long> bookmark() {
+      return List.of();
+    }
+
     /** Whether the verdict log has epochs that the journal lacks. */
     boolean hasLostEpochs();
 
@@ -108,7 +113,7 @@ final class SourceTerm {
     long servedMs = source.lastServedMs();
     if (source.isOfATopic()) {
       topic = new TopicSource(source, this::savePost, nowMs);
-      topic.passOverEpochsBefore(monitor.firstUnjudgedEpoch());
+      topic.passOverEpochsBefore(monitor.firstUnjudgedEpoch(), monitor.bookmark());
     } else if (origins.mayBeRestored(time.folderSince(servedMs), servedMs)) {
       noteRestore(
           Math.max(servedMs, Math.min(time.folderBeganMs(), time.clock().laterMs())), nowMs);

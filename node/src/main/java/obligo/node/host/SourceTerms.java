@@ -3,6 +3,7 @@ package obligo.node.host;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import obligo.engine.heap.ProcessHeap;
@@ -27,11 +28,16 @@ record SourceTerms(
   @Override
   public Optional<SourceTerm> get() {
     origins().askAhead();
-    return time.isKnown() && replica.firstUnjudgedEpoch().isPresent()
-        ? journal
-            .forSource()
-            .map(held -> new SourceTerm(held, new NodeReader(), this::context, time, origins()))
-        : Optional.empty();
+    OptionalLong unjudged = time.isKnown() ? replica.firstUnjudgedEpoch() : OptionalLong.empty();
+    if (unjudged.isEmpty()) {
+      return Optional.empty();
+    }
+    boolean readsAgain =
+        source.isOfATopic() && unjudged.getAsLong() > replica.cluster.offset().firstEpoch();
+    Optional<List<Long>> bookmark = readsAgain ? replica.loggedBookmark() : Optional.of(List.of());
+    return bookmark
+        .map(NodeReader::new)
+        .flatMap(reader -> journal.forSource().map(held -> new SourceTerm(held, reader, this::context, time, origins())));
   }
 
   private OriginCalls origins() {
@@ -65,6 +71,17 @@ record SourceTerms(
   }
 
   private final class NodeReader implements SourceTerm.Reader {
+    private final List<Long> bookmark;
+
+    NodeReader(List<Long> bookmark) {
+      this.bookmark = bookmark;
+    }
+
+    @Override
+    public List<Long> bookmark() {
+      return bookmark;
+    }
+
     /** Only the log can say which events are declared, and how far the journal ought to reach. */
     @Override
     public Optional<String> whyNotReady() {

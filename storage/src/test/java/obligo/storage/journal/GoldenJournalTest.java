@@ -8,8 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Map;
 import obligo.formats.BatchBytes;
+import obligo.formats.BookmarkBytes;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
@@ -175,6 +177,19 @@ class GoldenJournalTest {
     GOLDEN.pin("batch-with-late-events", bytes);
     assertThat(BatchBytes.stored(new Schema(List.of())).decode(bytes)).isEqualTo(batch);
     assertThatThrownBy(() -> CODEC.decode(bytes)).isInstanceOf(BadInput.class);
+  }
+
+  @Test
+  void aBookmarkIsWrittenAndReadAsItWas() {
+    List<Long> bookmark = List.of(4_000_000_000L, 0L, 70_000L);
+    Batch batch = Batch.sealed(3, List.of(Event.UNDECLARED)).withBookmark(bookmark);
+    byte[] bytes = CODEC.encode(batch);
+    GOLDEN.pin("batch-with-bookmark", bytes);
+    assertThat(BatchBytes.stored(new Schema(List.of())).decode(bytes)).isEqualTo(batch);
+
+    byte[] checkpoint = BookmarkBytes.toCheckpoint(bookmark);
+    Golden.of(Format.BOOKMARK.id()).pin("checkpoint", checkpoint);
+    assertThat(BookmarkBytes.inCheckpoint(Optional.of(checkpoint))).isEqualTo(bookmark);
   }
 
   @Test
