@@ -24,7 +24,16 @@ A `met` verdict has no trigger, so the topic and the log are the same in both ca
 
 **What is done instead.** Each verdict that the sink cannot place gets the header `obligo.may-repeat`: those of a topic's node, and of an epoch that was sealed again, up to the last epoch that the topic had from that node. Consumers for which a repeat does harm can set those aside. An event that was on time, and is late in the second reading, can fall beyond that epoch. `SinkHistoryTest.aVerdictWhoseEventMayHaveBeenMetAtAnotherIndexSaysSo` checks the header.
 
-So the proof holds for any sink, but not for any design. A fix needs a name for each event that survives a restore, in the journal, the verdict log and each verdict. Records without an `id` have none. That has not been built.
+So the proof holds for any sink, but not for any design. A fix needs a name for each event that survives a restore, in the journal, the verdict log and each verdict. A message has one in its partition and offset, and a posted record in its place among the journal's entries. That has not been built. These ways to bring it to the sink were weighed by reasoning:
+
+| option | what it needs |
+| --- | --- |
+| Log the name with each instance | A few bytes more for each, in the journal, the pending set, the shelf, the archive and the stream of verdicts. That is about what an obligation costs, and every source would pay it, with or without a sink |
+| The sink asks the node for an epoch's names | The sink stops while a node is away, and the journal may have been trimmed before a long deadline |
+| The second reading replays the first, by its [bookmarks](../bookmarks.md) | Those after the backup are lost with the log, so the sink would have to keep them for the source. Events that could now be on time would be late again, and HTTP is not helped |
+| Pair equal triggers across epochs | An equal event that was still open could lose its alarm |
+
+The first is the only whole fix among them.
 
 The log itself still judges the time after the backup by the backup's rules, until a later change is applied again (restore-rules). The backup does not hold that change. A sink with `only` has not written
 the earlier `met`, and so writes the `broken` that the older rules give.
