@@ -90,6 +90,7 @@ final class PartitionBuffer {
     }
     paceBytes = Math.max(before - bytes, paceBytes - paceBytes / 8);
     from = saved;
+    searchedUntil = Math.max(searchedUntil, saved);
     return true;
   }
 
