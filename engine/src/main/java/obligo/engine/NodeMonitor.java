@@ -148,7 +148,8 @@ public final class NodeMonitor implements Monitor {
             owner == null || journal.closed() ? Epochs.FOREVER : journal.next());
     if (producer.leased()) {
       bookmark = owner == null ? BookmarkBytes.inCheckpoint(producer.checkpoint()) : bookmark;
-      watcher.accept(new Standing(producer.pending().firstIncomplete(), plans.rulebook(), bookmark));
+      watcher.accept(
+          new Standing(producer.pending().firstIncomplete(), plans.rulebook(), bookmark));
     }
     if (owner == null && producer.leased()) {
       var late =

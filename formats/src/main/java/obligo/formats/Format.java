@@ -38,9 +38,9 @@ public enum Format {
    * late its events are and where it restates, and to a snapshot all late events. Version 8 adds to
    * a post the digests of its records' undeclared members, and a list of its late events. Version 9
    * adds the paths of those members, a source's exact writers and doubts, and repeats that count
-   * beside a restatement.
+   * beside a restatement. Version 10 adds a batch's bookmark.
    */
-  JOURNAL(Scope.STORED, 'J', 2, 9),
+  JOURNAL(Scope.STORED, 'J', 2, 10),
 
   /**
    * What owners send to the verdict log, and the state machine's state in a snapshot. Records refer

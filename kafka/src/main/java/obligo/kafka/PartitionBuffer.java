@@ -135,7 +135,14 @@ final class PartitionBuffer {
       taken.add(message);
     }
     return new TopicPost.Part(
-        partition, from, through, throughEpoch, false, through >= endOffset ? endedAtMs : 0, taken, from < compactedUntil);
+        partition,
+        from,
+        through,
+        throughEpoch,
+        false,
+        through >= endOffset ? endedAtMs : 0,
+        taken,
+        from < compactedUntil);
   }
 
   static Message messageOf(ConsumerRecord<byte[], byte[]> it) {

@@ -15,7 +15,6 @@ import obligo.model.BadInput;
 import obligo.sources.TopicPost;
 import obligo.sources.TopicPost.Part;
 import obligo.sources.TopicPost.Trouble;
-import org.jspecify.annotations.Nullable;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -27,6 +26,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.jspecify.annotations.Nullable;
 
 /** Asks the brokers about a topic that a source reads. */
 final class TopicFacts implements AutoCloseable {

@@ -24,8 +24,7 @@ final class FakeTopic {
 
   void add(String record, long timestampMs) {
     byte[] value = record.replace('\'', '"').getBytes(UTF_8);
-    messages.add(
-        new TopicPost.Message(messages.size(), 0, timestampMs, false, value));
+    messages.add(new TopicPost.Message(messages.size(), 0, timestampMs, false, value));
   }
 
   void feed(String node, List<String> seats) {

@@ -26,7 +26,10 @@ public enum Assumption {
   PAUSES(
       "a topic without \"ticks\": true",
       "a partition that has paused for over \"max_outage\" twice of late, or has \"ticks\": false, drops nothing in its pauses",
-      source -> source.isOfATopic() && !source.takesSilenceForIdleness() && source.requireKafka().ticks() != Source.Ticks.WRITTEN),
+      source ->
+          source.isOfATopic()
+              && !source.takesSilenceForIdleness()
+              && source.requireKafka().ticks() != Source.Ticks.WRITTEN),
   IDLE_CUT(
       "\"idle\": \"cut\"",
       "no producer is cut off from the brokers, and the nodes' clocks are right at first",

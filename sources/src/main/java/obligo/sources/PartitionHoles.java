@@ -27,7 +27,12 @@ final class PartitionHoles {
   private LongPauses pauses;
 
   PartitionHoles(
-      Offsets offsets, int partition, Source.Kafka kafka, long latenessMs, LostTimes.Span overdue, LongPauses pauses) {
+      Offsets offsets,
+      int partition,
+      Source.Kafka kafka,
+      long latenessMs,
+      LostTimes.Span overdue,
+      LongPauses pauses) {
     this.pauses = pauses;
     ticks = kafka.ticks();
     this.offsets = offsets;

@@ -9,8 +9,8 @@ import java.util.function.Supplier;
 /**
  * Sorts the records of a topic that is read again, because its offsets were lost with the journal.
  * That journal had judged the epochs before some first one. To seal those, it must have read each
- * partition until that had passed them by the lateness. If it read on, its {@link Bookmarks} say how
- * far. A record with a judged time that lies beyond both is late, and is not passed over.
+ * partition until that had passed them by the lateness. If it read on, its {@link Bookmarks} say
+ * how far. A record with a judged time that lies beyond both is late, and is not passed over.
  */
 final class SecondReading {
   private final Source source;

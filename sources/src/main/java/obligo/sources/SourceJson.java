@@ -34,7 +34,8 @@ record SourceJson(Json source, RuleSet rules) {
   private static final List<String> OF_HTTP = List.of("writers", "exact", "retry");
   private static final List<String> OF_GUESSES =
       List.of("lateness", "max_lateness", "retry", "repeats_within", "id");
-  private static final List<String> OF_KAFKA = List.of("topic", "properties", "idle", "ticks", "max_outage");
+  private static final List<String> OF_KAFKA =
+      List.of("topic", "properties", "idle", "ticks", "max_outage");
   private static final int MOST_WRITERS = 1000;
   private static final long MINUTE_MS = 60_000;
   private static final long USUAL_RETRY_MS = 10_000;
@@ -104,8 +105,13 @@ record SourceJson(Json source, RuleSet rules) {
       throw source.get("idle").bad("must be \"wait\" or \"cut\"");
     }
     return new Source.Kafka(
-        Topic.read(source), idle.equals("cut"), duration("max_outage", USUAL_MAX_OUTAGE_MS),
-        source.find("ticks").map(it -> it.bool() ? Source.Ticks.WRITTEN : Source.Ticks.NONE).orElse(Source.Ticks.UNSTATED));
+        Topic.read(source),
+        idle.equals("cut"),
+        duration("max_outage", USUAL_MAX_OUTAGE_MS),
+        source
+            .find("ticks")
+            .map(it -> it.bool() ? Source.Ticks.WRITTEN : Source.Ticks.NONE)
+            .orElse(Source.Ticks.UNSTATED));
   }
 
   /** Were it ignored, a misspelt "id" would let every repeat in. */

@@ -98,7 +98,14 @@ public record TopicPost(
       List<Message> messages,
       boolean wasCompacted) {
     /** One from which nothing was removed. */
-    public Part(int partition, long from, long next, int leaderEpoch, boolean followsLoss, long idleAtMs, List<Message> messages) {
+    public Part(
+        int partition,
+        long from,
+        long next,
+        int leaderEpoch,
+        boolean followsLoss,
+        long idleAtMs,
+        List<Message> messages) {
       this(partition, from, next, leaderEpoch, followsLoss, idleAtMs, messages, false);
     }
 

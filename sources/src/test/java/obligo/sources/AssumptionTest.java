@@ -13,7 +13,8 @@ class AssumptionTest {
     String topic = TopicSourceTest.TOPIC + ", 'time': 'record'";
     assertThat(Assumption.of(Shop.source(topic))).contains(Assumption.PAUSES);
     assertThat(Assumption.of(Shop.source(topic + ", 'ticks': false"))).contains(Assumption.PAUSES);
-    assertThat(Assumption.of(Shop.source(topic + ", 'ticks': true"))).doesNotContain(Assumption.PAUSES);
+    assertThat(Assumption.of(Shop.source(topic + ", 'ticks': true")))
+        .doesNotContain(Assumption.PAUSES);
   }
 
   @Test

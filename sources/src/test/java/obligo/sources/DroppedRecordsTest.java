@@ -293,7 +293,11 @@ class DroppedRecordsTest {
   @CsvSource(
       delimiter = '|',
       quoteCharacter = '"',
-      value = {"'idle': 'wait' | true | false", "'ticks': false | false | false", "'ticks': true | true | true"})
+      value = {
+        "'idle': 'wait' | true | false",
+        "'ticks': false | false | false",
+        "'ticks': true | true | true"
+      })
   void slowProducersWithoutKeysGetNoGapOnceTheirPartitionsAreKnown(
       String member, boolean hasEarlyGaps, boolean hasLaterGaps) {
     node = begun(TOPIC + ", " + member, 6);
@@ -310,7 +314,11 @@ class DroppedRecordsTest {
       }
       if (step % 20 == 0) {
         var at = node.topic().position(node.clock()).partitions();
-        node.feed(6, IntStream.range(0, 6).mapToObj(it -> unread(it, at.get(it).offset(), logs.get(it))).toList());
+        node.feed(
+            6,
+            IntStream.range(0, 6)
+                .mapToObj(it -> unread(it, at.get(it).offset(), logs.get(it)))
+                .toList());
       }
     }
     assertThat(node.sealedUntilMs()).isGreaterThan(900_000);

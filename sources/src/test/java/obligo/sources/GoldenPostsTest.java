@@ -44,7 +44,7 @@ class GoldenPostsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"journal.7", "journal.8"})
+  @ValueSource(strings = {"journal.7", "journal.8", "journal.9"})
   void theIdsInAPostOfAnEarlierVersionAreKnown(String version) throws IOException {
     var node = new TestNode("'lateness': '2s', 'writers': ['a']");
     node.inherit(Files.readAllBytes(Golden.DATA.resolve(version + "/source-post")));

@@ -29,9 +29,9 @@ import obligo.sources.TopicPosition.Partition;
 import obligo.sources.TopicPost;
 import obligo.sources.TopicPost.Part;
 import obligo.testbed.sources.Broker;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -144,7 +144,11 @@ class TopicReadingTest {
   @Test
   void recordsThatWereCompactedWhileNobodyReadAreReported() throws Exception {
     var settings = Map.of("segment.ms", "1", "min.cleanable.dirty.ratio", "0");
-    broker.admin().createTopics(List.of(new NewTopic("unseen", 1, (short) 1).configs(settings))).all().get();
+    broker
+        .admin()
+        .createTopics(List.of(new NewTopic("unseen", 1, (short) 1).configs(settings)))
+        .all()
+        .get();
     long timeMs = bornMs - 1000;
     try (var producer = broker.producer(Map.of("linger.ms", 10_000))) {
       for (String keys : List.of("a", "bcd", "ac", "e")) {
@@ -158,9 +162,11 @@ class TopicReadingTest {
     assertThat(firstPart("unseen", 0, TopicPost.NO_LEADER_EPOCH).wasCompacted()).isFalse();
     set("unseen", "cleanup.policy", "compact");
     try (var consumer = clients("unseen").consumer()) {
-      for (List<Long> left = new ArrayList<>(List.of(0L)); left.contains(0L) || left.contains(2L); ) {
+      for (List<Long> left = new ArrayList<>(List.of(0L));
+          left.contains(0L) || left.contains(2L); ) {
         left.clear();
-        new OffsetRange(new TopicPartition("unseen", 0), 0, 7).read(consumer, it -> left.add(it.offset()));
+        new OffsetRange(new TopicPartition("unseen", 0), 0, 7)
+            .read(consumer, it -> left.add(it.offset()));
       }
     }
     set("unseen", "cleanup.policy", "delete");
@@ -187,7 +193,10 @@ class TopicReadingTest {
       }
     }
     try (TopicReading reading = reading("holes")) {
-      Part part = awaitPost(reading, 0, 0, it -> it.parts().stream().anyMatch(its -> its.next() == 6)).parts().getFirst();
+      Part part =
+          awaitPost(reading, 0, 0, it -> it.parts().stream().anyMatch(its -> its.next() == 6))
+              .parts()
+              .getFirst();
       assertThat(part.messages()).map(TopicPost.Message::offset).containsExactly(0L, 4L);
       assertThat(part.wasCompacted()).isFalse();
     }

@@ -37,7 +37,11 @@ record SourceTerms(
     Optional<List<Long>> bookmark = readsAgain ? replica.loggedBookmark() : Optional.of(List.of());
     return bookmark
         .map(NodeReader::new)
-        .flatMap(reader -> journal.forSource().map(held -> new SourceTerm(held, reader, this::context, time, origins())));
+        .flatMap(
+            reader ->
+                journal
+                    .forSource()
+                    .map(held -> new SourceTerm(held, reader, this::context, time, origins())));
   }
 
   private OriginCalls origins() {
