@@ -13,7 +13,8 @@ import obligo.model.Event;
  * happened, but never less. Threads may share an instance.
  *
  * <pre>
- * list = count (earliest (saved - earliest) (type + 1) fields?)*      0 is in place of no event
+ * list = count (earliest (saved - earliest) kind fields?)*
+ * kind = type + 1, or 0 for no event; plus 2^31 if it is exact
  * </pre>
  */
 public final class DelayedEvents {
@@ -26,6 +27,9 @@ public final class DelayedEvents {
   private static final int OBJECT_BYTES = 224;
 
   private static final int TEXT_BYTES = 40;
+
+  /** Lists from before level 9 never have it. */
+  private static final long EXACT = 1L << 31;
 
   private List<DelayedEvent> all = new ArrayList<>();
   private long bytes;
@@ -121,7 +125,7 @@ public final class DelayedEvents {
       Event event = each.event();
       out.writeZigzag(each.earliest());
       out.writeVarint(each.saved() - each.earliest());
-      out.writeVarint(event == null ? 0 : event.type() + 1L);
+      out.writeVarint((event == null ? 0 : event.type() + 1L) + (each.isExact() ? EXACT : 0));
       if (event != null) {
         BatchBytes.writeWithLengths(event, out);
       }
@@ -133,10 +137,11 @@ public final class DelayedEvents {
     for (int left = in.readCount(); left > 0; left--) {
       long earliest = in.readZigzag();
       long saved = earliest + in.readVarint();
-      int type = in.readInt() - 1;
+      long kind = in.readAtMost(2 * EXACT - 1);
+ int type = (int) (kind % EXACT) - 1;
       events.add(
           new DelayedEvent(
-              earliest, saved, type < 0 ? null : BatchBytes.readWithLengths(type, in)));
+              earliest, saved, type < 0 ? null : BatchBytes.readWithLengths(type, in), kind >= EXACT));
     }
     return events;
   }

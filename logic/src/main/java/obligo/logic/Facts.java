@@ -109,6 +109,11 @@ public final class Facts {
     }
   }
 
+  /** Takes back one of the epoch's matches, of this node or of {@link #ANY_NODE}, if it has any. */
+  public void unmatch(int slot, int node, long epoch) {
+    slot(slot).rows().takeOne(epoch, node);
+  }
+
   /**
    * From this epoch on, the slot's state is on at {@code deltaOn} more nodes, and unknown at {@code
    * deltaUnknown} more. It starts off everywhere. A late node cannot be taken out of a sum, so with

@@ -37,6 +37,19 @@ final class Rows {
     size++;
   }
 
+  /** As {@link Facts#unmatch}. */
+  void takeOne(long epoch, int node) {
+    for (int row = firstFrom(epoch); row < size && epoch(row) == epoch; row++) {
+      if (node == Facts.ANY_NODE || node == node(row)) {
+        if (--cells[row * WIDTH + AMOUNT] == 0) {
+          swap(row, --size);
+        }
+        sorted = false;
+        return;
+      }
+    }
+  }
+
   int size() {
     if (!sorted) {
       sort();

@@ -66,6 +66,11 @@ public record Lookup(
     return parameters.arguments(trigger, node, epoch, position);
   }
 
+  Lookup telling(Need least) {
+    Need more = need.compareTo(least) < 0 ? least : need;
+    return new Lookup(slot, name, query, keyParts, parameters, place, first, last, more, isDueAtEnd);
+  }
+
   Reasons.Subject subject(String remark) {
     boolean atGroup = place instanceof Place.Named named && named.members().size() > 1;
     return new Reasons.Subject(query.subject() + remark, atGroup, first, last);

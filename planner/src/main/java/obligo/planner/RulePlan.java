@@ -69,6 +69,12 @@ public record RulePlan(
     return new RulePlan(number, source, other, narrowed, glossary, steps);
   }
 
+  /** This plan, but each of its answers tells at least how many events match in each epoch. */
+  public RulePlan counting() {
+    List<Lookup> all = lookups.stream().map(each -> each.telling(Need.COUNTS)).toList();
+    return new RulePlan(number, source, formula, all, glossary, steps);
+  }
+
   RulePlan of(int otherNumber, Rule other) {
     return new RulePlan(otherNumber, other, formula, lookups, glossary, steps);
   }

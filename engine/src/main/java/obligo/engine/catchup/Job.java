@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import obligo.engine.late.Relocation;
 import obligo.engine.owner.Awaited;
 import obligo.engine.owner.Handover;
 import obligo.engine.owner.InstanceHolder;
@@ -28,6 +29,7 @@ import obligo.planner.Plan;
 import obligo.planner.RulePlan;
 import obligo.protocol.Question;
 import obligo.protocol.Vocabulary;
+import obligo.verdicts.pending.Doubts;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -368,7 +370,22 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
   /** A sleeper has asked all that it can, so this asks nothing. */
   private boolean isProved(int row) {
     var _ = lookups.gatherFacts(row, Epochs.FOREVER, new Routes(this, owner));
-    return owner.evaluator().forecast(lookups.formulaOf(row), rows.anchor[row], facts).isProved();
+    Forecast forecast = owner.evaluator().forecast(lookups.formulaOf(row), rows.anchor[row], facts);
+    return forecast.isProved() && !relocationOf(row, forecast).mayHelp();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A residual is another object.
+  private Relocation relocationOf(int row, Forecast forecast) {
+    RulePlan rule = rows.rule[row];
+    if (!forecast.isProved()
+        || !owner.pending().doubts().hasAny()
+        || horizon != null
+        || lookups.formulaOf(row) != plan.rule(rule.number()).formula()) {
+      return Relocation.none();
+    }
+    OpenInstance it = rows.instance(row);
+    return Relocation.of(
+        owner.pending(), it.epoch(), it.delay(), rule, it.trigger(), forecast.verdict());
   }
 
   private boolean isAbandoned(int row) {
@@ -390,6 +407,14 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
         lookups.gatherFacts(row, lastAsked, patient.get(row) ? routes.patient(number) : routes);
     long epoch = rows.anchor[row];
     Forecast forecast = owner.evaluator().forecast(lookups.formulaOf(row), epoch, facts);
+    Relocation late = relocationOf(row, forecast);
+    if (late.needsCounts()) {
+      rows.rule[row] = rule.counting();
+      askAgain(row);
+      return;
+    }
+    boolean isMoved = late.applyTo(facts);
+    forecast = isMoved ? owner.evaluator().forecast(rule.formula(), epoch, facts) : forecast;
     Verdict verdict = forecast.verdict();
     if (forecast.isProved()
         && verdict == Verdict.UNDECIDED
@@ -401,7 +426,8 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
           verdict,
           verdict == Verdict.MET
               ? ""
-              : plan.reason(rule, lookups.formulaOf(row), epoch, facts, verdict));
+              : plan.reason(rule, lookups.formulaOf(row), epoch, facts, verdict),
+          isMoved ? late.basis() : basisOf(row));
     } else if (!setAlarms(row, forecast.due(), lastAsked)) {
       if (horizon != null && lastAsked < lastChance) {
         moveOn(row, horizon);
@@ -415,6 +441,8 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
       decide(row, Verdict.UNDECIDED, Plans.RULE_ENDED);
     } else if (rows.judged[row] % owner.limits().foldEvery() == 0
         && rule.steps().isEmpty()
+        && !isMoved
+        && Relocation.allowsFolding(owner.pending(), facts)
         && lookups.fold(row)) {
       wake(row);
     }
@@ -463,12 +491,20 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
     return (long) row << Integer.SIZE | Integer.toUnsignedLong(rows.judged[row]);
   }
 
-  private void decide(int row, Verdict verdict, String reason) {
+  private Doubts.Basis basisOf(int row) {
     // Only its facts tell which keys its steps have.
     boolean hasAllFacts = !rows.rule[row].steps().isEmpty() && !lookups.isFolded(row);
+    int delay = (int) (rows.epoch[row] - rows.anchor[row]);
+    return new Doubts.Basis(delay, hasAllFacts ? facts::hasRowIn : _ -> true);
+  }
+
+  private void decide(int row, Verdict verdict, String reason) {
+    decide(row, verdict, reason, basisOf(row));
+  }
+
+  private void decide(int row, Verdict verdict, String reason, Doubts.Basis basis) {
     leave(row, InstanceState.DECIDED);
-    rows.instance(row)
-        .decide(owner.pending(), verdict, reason, hasAllFacts ? facts::hasRowIn : _ -> true);
+    rows.instance(row).decide(owner.pending(), verdict, reason, basis);
     workOfAFailure = verdict == Verdict.MET ? 0 : owner.lanes().countFailure();
   }
 

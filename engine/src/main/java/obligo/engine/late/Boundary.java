@@ -71,6 +71,29 @@ record Boundary(Formula.EventAtom atom, long first, long last, int sign, Set<Ver
     return formula.atoms().filter(atom -> orderedAgainst(atom).anyMatch(Variable::isTrigger));
   }
 
+  /**
+   * The atoms whose events may be {@linkplain Relocation moved}. None may if the order within an
+   * epoch matters between two matches. The changes of a state stay, since they leave a gap.
+   */
+  static List<Formula.EventAtom> movableIn(Formula formula) {
+    List<Formula.EventAtom> atoms = allOf(formula).stream().map(Boundary::atom).distinct().toList();
+    if (!atoms.stream().flatMap(Boundary::orderedAgainst).allMatch(Variable::isTrigger)) {
+      return List.of();
+    }
+    List<EventType> turns =
+        formula
+            .atoms()
+            .flatMap(
+                it ->
+                    it instanceof Formula.StateAtom atom
+                        ? Stream.of(atom.state().from(), atom.state().to())
+                        : Stream.empty())
+            .toList();
+    return atoms.stream()
+        .filter(atom -> turns.stream().noneMatch(it -> it.id() == atom.type().id()))
+        .toList();
+  }
+
   /** Whether the atom wants events before the trigger, which that is not, wherever it is saved. */
   boolean excludesTheTrigger() {
     return atom.tests().stream()

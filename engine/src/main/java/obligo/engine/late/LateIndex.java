@@ -11,6 +11,7 @@ import java.util.function.UnaryOperator;
 import obligo.formats.DelayedEvents;
 import obligo.language.Conditions.Reading;
 import obligo.model.DelayedEvent;
+import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.Field;
 import obligo.verdicts.pending.Doubts;
@@ -42,10 +43,34 @@ final class LateIndex {
    * Whether one has moved across the start of any of these epochs, and either surely matches or may
    * be one of the matches of the basis.
    *
-   * @param exempt one that is known not to match. Another that is equal to it still may
+   * @param counts is asked once about each candidate, and is false of those that do not matter
    */
   boolean hasAnyAcross(
-      long first, long last, Matcher matcher, Doubts.Basis basis, @Nullable DelayedEvent exempt) {
+      long first, long last, Matcher matcher, Doubts.Basis basis, Predicate<DelayedEvent> counts) {
+    Run candidates = candidatesOf(matcher);
+    Predicate<DelayedEvent> matches =
+        late ->
+            switch (matcher.matches(eventOf(late))) {
+              case TRUE -> true;
+              case FALSE -> false;
+              case UNKNOWN -> basis.mayHaveMatchIn().test(late.saved());
+            };
+    return ofAnyType.hasAnyAcross(first, last, _ -> true)
+        || (candidates != null && candidates.hasAnyAcross(first, last, counts.and(matches)));
+  }
+
+  /**
+   * Shows those with fields and the matcher's key that may have happened in these epochs or are
+   * saved there, until the visitor returns false.
+   */
+  void visit(long first, long last, Matcher matcher, Predicate<DelayedEvent> visitor) {
+    Run candidates = candidatesOf(matcher);
+    if (candidates != null) {
+      var _ = candidates.hasAnyAcross(first, Epochs.plus(last, 1), visitor.negate());
+    }
+  }
+
+  private @Nullable Run candidatesOf(Matcher matcher) {
     catchUp();
     Run candidates = byType.get(matcher.type());
     Matcher.Equality equality = candidates == null ? null : matcher.key();
@@ -56,21 +81,7 @@ final class LateIndex {
               .computeIfAbsent(new Key(matcher.type(), equality.field()), it -> index(ofType, it))
               .get(equality.value());
     }
-    Predicate<DelayedEvent> counts =
-        late ->
-            switch (matcher.matches(eventOf(late))) {
-              case TRUE -> true;
-              case FALSE -> false;
-              case UNKNOWN -> basis.mayHaveMatchIn().test(late.saved());
-            };
-    return ofAnyType.hasAnyAcross(first, last, _ -> true)
-        || (candidates != null
-            && candidates.hasAnyAcross(first, last, allButOne(exempt).and(counts)));
-  }
-
-  private static Predicate<DelayedEvent> allButOne(@Nullable DelayedEvent exempt) {
-    int[] seen = {0};
-    return late -> !late.equals(exempt) || ++seen[0] > 1;
+    return candidates;
   }
 
   private void catchUp() {
@@ -93,7 +104,7 @@ final class LateIndex {
       return;
     }
     Event event = reading.apply(stored.event());
-    var late = new DelayedEvent(stored.earliest(), stored.saved(), event);
+    var late = new DelayedEvent(stored.earliest(), stored.saved(), event, stored.isExact());
     byType.computeIfAbsent(event.type(), _ -> new Run()).add(late);
     byKey.forEach(
         (key, byValue) -> {

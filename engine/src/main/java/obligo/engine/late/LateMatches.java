@@ -5,11 +5,14 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import obligo.formats.AddedTypes;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.DelayedEvents;
 import obligo.formats.Format;
+import obligo.language.Formula;
 import obligo.language.Place;
 import obligo.language.Rule;
 import obligo.language.Truth;
@@ -119,7 +122,10 @@ public final class LateMatches implements Doubts {
     }
     Rule rule = pending.rulebook().inForceAt(epoch).ruleSet().rules().get(number);
     for (Boundary each : boundaries.computeIfAbsent(rule, it -> Boundary.allOf(it.formula()))) {
-      Basis ofMatches = each.byAbsence().contains(verdict) ? Basis.USUAL : basis;
+      Basis ofMatches =
+          each.byAbsence().contains(verdict)
+              ? new Basis(basis.delay(), _ -> true, basis.moved())
+              : basis;
       if (each.mayProve(verdict)
           && isCrossed(each, epoch - basis.delay(), epoch, trigger, ofMatches)) {
         return trigger == null
@@ -135,22 +141,55 @@ public final class LateMatches implements Doubts {
     long last = Epochs.plus(epoch, boundary.last());
     for (Map.Entry<Integer, DelayedEvents> sealed : gossip.known().entrySet()) {
       int node = sealed.getKey();
-      DelayedEvent itself =
-          node == self && trigger != null && epoch < saved && boundary.excludesTheTrigger()
-              ? new DelayedEvent(epoch, saved, trigger)
-              : null;
+      Event itself = node == self && epoch < saved && boundary.excludesTheTrigger() ? trigger : null;
       for (boolean isSealed : List.of(true, false)) {
         DelayedEvents events = isSealed ? sealed.getValue() : gossip.unsealedOf(node);
         if (events.lastSaved() >= first
             && mayInclude(boundary.atom().place(), node, trigger)
             && indexOf(new Listed(node, isSealed), events)
                 .hasAnyAcross(
-                    first, last, new Matcher(boundary.atom(), trigger), resting, itself)) {
+                    first, last, new Matcher(boundary.atom(), trigger), resting,
+                    allButOne(epoch, saved, itself)
+                        .and(late -> !isSealed || !isMoved(boundary, node, late, resting)))) {
           return true;
         }
       }
     }
     return false;
+  }
+
+  private static boolean isMoved(Boundary boundary, int node, DelayedEvent late, Basis basis) {
+    return !basis.moved().isEmpty() && basis.moved().contains(new Moved(boundary.atom(), node, late));
+  }
+
+  /** One event is known not to match. Another that is equal to it still may. */
+  private static Predicate<DelayedEvent> allButOne(long own, long saved, @Nullable Event exempt) {
+    int[] seen = {0};
+    return late ->
+        exempt == null
+            || late.earliest() != own
+            || late.saved() != saved
+            || !exempt.equals(late.event())
+            || ++seen[0] > 1;
+  }
+
+  /** As {@link LateIndex#visit}, for the sealed epochs of each node of the atom's place. */
+  void visitSealed(
+      Formula.EventAtom atom,
+      Event trigger,
+      long first,
+      long last,
+      BiPredicate<Integer, DelayedEvent> visitor) {
+    var matcher = new Matcher(atom, trigger);
+    gossip
+        .known()
+        .forEach(
+            (node, events) -> {
+              if (events.lastSaved() >= first && mayInclude(atom.place(), node, trigger)) {
+                indexOf(new Listed(node, true), events)
+                    .visit(first, last, matcher, late -> visitor.test(node, late));
+              }
+            });
   }
 
   private LateIndex indexOf(Listed name, DelayedEvents events) {

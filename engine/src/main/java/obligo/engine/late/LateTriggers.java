@@ -70,9 +70,13 @@ public final class LateTriggers {
         Rule rule = version.ruleSet().rules().get(number);
         if (version.starts().of(number) > earliest
             && !isInForce(rule, earliest, epoch.epoch(), pending.rulebook())) {
-          Truth then = truthsThen.get().getOrDefault(number, Truth.UNKNOWN);
-          pending.decide(
+          Truth then = truthsThen.get().get(number);
+          if (then == null) {
+            pending.retract(instances, entry, slot);
+          } else {
+            pending.decide(
               instances, entry, slot, FormerRules.verdictOf(then), former.evidenceOf(then, index));
+          }
           continue;
         }
         switch (truthInAnyEpoch(rule.formula(), trigger)) {

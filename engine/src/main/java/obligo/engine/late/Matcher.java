@@ -34,8 +34,14 @@ final class Matcher {
     return type;
   }
 
+  /** Wherever it lies. */
   Truth matches(Event event) {
-    var facts = new Known(event, trigger);
+    return matches(event, 0);
+  }
+
+  /** If it lies so many epochs after the trigger's. In that very epoch its order is unknown. */
+  Truth matches(Event event, long epochsAfter) {
+    var facts = new Known(event, trigger, epochsAfter);
     return tests.stream().map(test -> Conditions.truth(test, facts)).reduce(Truth.TRUE, Truth::and);
   }
 
@@ -43,7 +49,7 @@ final class Matcher {
   @Nullable Equality key() {
     for (Condition test : tests) {
       if (test instanceof Condition.Compare compare && compare.isKey()) {
-        Reading value = Conditions.read(compare.right(), new Known(Event.UNDECLARED, trigger));
+        Reading value = Conditions.read(compare.right(), new Known(Event.UNDECLARED, trigger, 0));
         if (value != Missing.HIDDEN) {
           return new Equality(((Value.OwnField) compare.left()).field(), comparable(value));
         }
@@ -85,7 +91,7 @@ final class Matcher {
         : new Value.Constant(field.type(), literal);
   }
 
-  private record Known(Event event, @Nullable Event trigger) implements Conditions.Facts {
+  private record Known(Event event, @Nullable Event trigger, long epochsAfter) implements Conditions.Facts {
     @Override
     public Reading read(Value leaf) {
       return switch (leaf) {
@@ -98,7 +104,13 @@ final class Matcher {
 
     @Override
     public Truth order(Condition test) {
-      return Truth.UNKNOWN;
+      return switch (test) {
+        case Condition.Before(var other) when other.isTrigger() && epochsAfter != 0 ->
+            Truth.of(epochsAfter < 0);
+        case Condition.After(var other) when other.isTrigger() && epochsAfter != 0 ->
+            Truth.of(epochsAfter > 0);
+        default -> Truth.UNKNOWN;
+      };
     }
   }
 }

@@ -185,7 +185,7 @@ final class Inbox {
           Outlooks.extend(path, shapes.slot(lookup), offset, tabling == Tabling.EPOCHS ? 1 : value);
     } else if (!slab.reachesItsTotal(link, value)) {
       return;
-    } else if (slab.isMetByItsTotal(link)) {
+    } else if (slab.isMetByItsTotal(link) && !context.pending().doubts().hasAny()) {
       slab.meet(instance, context.pending());
       return;
     } else {

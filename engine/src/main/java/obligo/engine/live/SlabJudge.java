@@ -1,6 +1,7 @@
 package obligo.engine.live;
 
 import it.unimi.dsi.fastutil.ints.IntPriorityQueue;
+import obligo.engine.late.Relocation;
 import obligo.engine.owner.InstanceState;
 import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.SlowLanes;
@@ -71,7 +72,9 @@ final class SlabJudge {
     if (glance == Glance.ASLEEP) {
       return;
     } else if (glance == Glance.PROVED && Outlook.isMet(outlook)) {
-      slab.meet(instance, context.pending());
+      if (!handOnIfDoubted(slab, instance, Verdict.MET)) {
+        slab.meet(instance, context.pending());
+      }
     } else if (context
         .lanes()
         .defers(version, slab.rule(instance), new Deferred(this, slab), instance)) {
@@ -107,6 +110,9 @@ final class SlabJudge {
   private void evaluate(Slab slab, int instance) {
     slab.path[instance] = Outlooks.NO_PATH;
     Forecast forecast = forecast(slab, instance);
+    if (forecast.isProved() && handOnIfDoubted(slab, instance, forecast.verdict())) {
+      return;
+    }
     if (forecast.isProved()
         && forecast.verdict() == Verdict.UNDECIDED
         && context
@@ -129,6 +135,24 @@ final class SlabJudge {
     } else {
       Glance.awaitAnySlot(slab, instance, forecast.due());
     }
+  }
+
+  /** Only a job can judge it with its late events in their own epochs. */
+  private boolean handOnIfDoubted(Slab slab, int instance, Verdict verdict) {
+    boolean handsOn =
+        context.pending().doubts().hasAny()
+            && Relocation.of(
+                    context.pending(),
+                    slab.epochOf(instance),
+                    0,
+                    slab.shapes.plan.rule(slab.rule(instance)),
+                    slab.trigger(instance),
+                    verdict)
+                .mayHelp();
+    if (handsOn) {
+      slab.handOn(instance, InstanceState.IN_A_JOB, catchUp::take);
+    }
+    return handsOn;
   }
 
   private void decide(OpenInstance instance, Verdict verdict, String reason) {

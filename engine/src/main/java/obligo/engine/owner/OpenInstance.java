@@ -1,6 +1,5 @@
 package obligo.engine.owner;
 
-import java.util.function.LongPredicate;
 import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.model.Verdict;
@@ -23,12 +22,10 @@ public record OpenInstance(long epoch, int entry, int index, int rule, Event tri
 
   /** Gives it its verdict, unless it has one. The reason of a met one is dropped. */
   public void decide(PendingInstances pending, Verdict verdict, String reason) {
-    decide(pending, verdict, reason, _ -> true);
+    decide(pending, verdict, reason, new Doubts.Basis(delay));
   }
 
-  /** See {@link Doubts.Basis}. */
-  public void decide(
-      PendingInstances pending, Verdict verdict, String reason, LongPredicate mayHaveMatchIn) {
+  public void decide(PendingInstances pending, Verdict verdict, String reason, Doubts.Basis basis) {
     EpochInstances instances = pending.epochInstances(epoch);
     // While an instance moves to the store two paths hold it, and either may decide it first.
     int slot = instances != null && instances.isOpen(entry) ? instances.slotOf(entry, rule) : -1;
@@ -39,7 +36,7 @@ public record OpenInstance(long epoch, int entry, int index, int rule, Event tri
           slot,
           verdict,
           new Evidence(trigger, reason),
-          new Doubts.Basis(delay, mayHaveMatchIn));
+          basis);
     }
   }
 }

@@ -41,6 +41,9 @@ public final class Investigation {
   private static final String UNKNOWN_FORM =
       "It was judged by an earlier form of the rule, which may not be the one that is shown.";
 
+  private static final String MOVED =
+      "The verdict counts late events in their own epochs. The steps would count them where they are saved.";
+
   /** An instance as it was asked for. A rule of {@code on start} needs no epoch. */
   public record Wanted(String rule, int node, Optional<Long> epoch, int index) {
     /** The participant that judges it. */
@@ -179,7 +182,19 @@ public final class Investigation {
     LogSearch.Entry logged = logged();
     return isOfAnUnknownForm(logged)
         ? explanation(trigger, InstanceHistory.untold(UNKNOWN_FORM), logged, List.of())
-        : explanation(trigger, story, logged, lateEvents(explainer));
+        : withLateEvents(trigger, story, logged, lateEvents(explainer));
+  }
+
+  /** A story has each late event where it is saved, but a monitor may have moved it. */
+  private Explanation withLateEvents(
+      Event trigger, InstanceHistory story, LogSearch.@Nullable Entry logged, List<String> late) {
+    boolean differs =
+        !late.isEmpty()
+            && logged != null
+            && logged.verdict() != Verdict.UNDECIDED
+            && Set.of("met", "broken").contains(story.outcome())
+            && !story.outcome().equals(VerdictJson.word(logged.verdict()));
+    return explanation(trigger, differs ? InstanceHistory.untold(MOVED) : story, logged, late);
   }
 
   /** The evidence of a broken or undecided instance has its trigger, which others may remember. */

@@ -63,6 +63,7 @@ public record LateSearch(
     }
     return query
         .quoteIfMatches(event, cluster.offset().internal(ownEpoch))
+        .or(() -> query.quoteIfMatches(event, cluster.offset().internal(late.epoch())))
         .map(quote -> "A match was late: " + quote + " " + story + ".");
   }
 }

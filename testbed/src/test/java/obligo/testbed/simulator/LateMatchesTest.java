@@ -70,7 +70,7 @@ class LateMatchesTest {
     IntStream.rangeClosed(A, HUB).forEach(nodes::restart);
     nodes.seal(A, events(AUTH, 1, 3));
     nodes.idle(80);
-    assertThat(nodes.verdicts).containsExactlyInAnyOrder(UNDECIDED, MET);
+    assertThat(nodes.named).containsExactlyInAnyOrder("r 0 BROKEN", "r 1 MET");
   }
 
   @ParameterizedTest
@@ -165,20 +165,25 @@ class LateMatchesTest {
   @CsvSource(
       delimiter = ';',
       value = {
-        "eventually[0,20] %s; 60; 80; MET",
-        "always[0,20] not %s; 60; 80; BROKEN",
-        "count[0,20](%s) >= 2; 60; 80; MET",
-        "count[0,20](%s) <= 1; 60; 80; BROKEN",
-        "count[0,20](%s) >= 3; 60; 80; UNDECIDED",
-        "count[0,20](%s) <= 2; 60; 80; UNDECIDED",
-        "count[0,20](%s) == 2; 60; 80; UNDECIDED",
-        "count[0,20](%s) <= 3; 40; 60; MET",
-        "count[0,20](%s) >= 4; 40; 60; BROKEN",
-        "count[0,20](%s) <= 2; 40; 60; UNDECIDED",
-        "count[0,20](%s) >= 3; 40; 60; UNDECIDED"
+        "eventually[0,20] %s; 60; 80; MET; MET",
+        "always[0,20] not %s; 60; 80; BROKEN; BROKEN",
+        "count[0,20](%s) >= 2; 60; 80; MET; MET",
+        "count[0,20](%s) <= 1; 60; 80; BROKEN; BROKEN",
+        "count[0,20](%s) >= 3; 60; 80; UNDECIDED; MET",
+        "count[0,20](%s) <= 2; 60; 80; UNDECIDED; BROKEN",
+        "count[0,20](%s) == 2; 60; 80; UNDECIDED; BROKEN",
+        "count[0,20](%s) <= 3; 40; 60; MET; MET",
+        "count[0,20](%s) >= 4; 40; 60; BROKEN; BROKEN",
+        "count[0,20](%s) <= 2; 40; 60; UNDECIDED; MET",
+        "count[0,20](%s) >= 3; 40; 60; UNDECIDED; BROKEN"
       })
   void aVerdictStandsIfTheLateEventsOwnEpochCouldOnlyConfirmIt(
-      String formula, int own, int saved, Verdict wanted) {
+      String formula, int own, int saved, Verdict ofARange, Verdict ofAnExactTime) {
+    assertThat(ofThreeCaptures(formula, saved, new Batch.Delay(0, saved - own))).containsExactly(ofARange);
+    assertThat(ofThreeCaptures(formula, saved, new Batch.Delay(saved - own, saved - own))).containsExactly(ofAnExactTime);
+  }
+
+  private static List<Verdict> ofThreeCaptures(String formula, int saved, Batch.Delay delay) {
     StoringCluster nodes =
         cluster(
             "((eventually[50,50] leg() at c) and (%s)) or always[50,50] not leg() at c"
@@ -188,11 +193,12 @@ class LateMatchesTest {
     nodes.idle(4);
     nodes.seal(B, List.of(events(CAPTURE, 1, 2).getFirst(), events(CAPTURE, 1, 2).getFirst()));
     nodes.idle(saved - 56);
-    nodes.end(B, late(Batch.sealed(saved, events(CAPTURE, 1, 2)), 1, saved - own));
+    Batch third = Batch.sealed(saved, events(CAPTURE, 1, 2));
+    nodes.end(B, with(third, third.events(), new Batch.Marks(List.of(delay), 0, false)));
     nodes.idle(99 - saved);
     nodes.seal(StoringCluster.C, events(LEG, 1, 2));
     nodes.idle(20);
-    assertThat(nodes.verdicts).containsExactly(wanted);
+    return nodes.verdicts;
   }
 
   @Test
@@ -273,7 +279,7 @@ class LateMatchesTest {
       }
       nodes.seal(A, events(AUTH, 1, 2));
       nodes.idle(30);
-      assertThat(nodes.verdicts).as(start).containsExactly(UNDECIDED);
+      assertThat(nodes.verdicts).as(start).containsExactly(start.endsWith("not") ? Verdict.BROKEN : MET);
     }
   }
 

@@ -128,7 +128,6 @@ class LateTriggersTest {
   }
 
   @Test
-  @KnownBug(value = "late-trigger-undecided", fails = "[UNDECIDED]")
   void itCountsItselfInItsOwnEpoch() {
     StoringCluster nodes = LateMatchesTest.cluster("count[-10,0](auth(id == x.id) at a) <= 1");
     nodes.cluster.journal(A).retain(100);

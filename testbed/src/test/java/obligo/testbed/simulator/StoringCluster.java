@@ -46,6 +46,9 @@ class StoringCluster implements Conditions {
   /** The same, each after its rule's name and its index. */
   final List<String> named = new ArrayList<>();
 
+  /** The epoch of each. */
+  final List<Long> verdictEpochs = new ArrayList<>();
+
   /** Those of the verdicts that are not met. */
   final List<String> reasons = new ArrayList<>();
 
@@ -65,6 +68,7 @@ class StoringCluster implements Conditions {
             (rule, _, itsEpoch, index, verdict, evidence) -> {
               named.add(nameOf(rule, itsEpoch) + " " + index + " " + verdict);
               verdicts.add(verdict);
+              verdictEpochs.add(itsEpoch);
               if (evidence != null) {
                 reasons.add(evidence.reason());
               }

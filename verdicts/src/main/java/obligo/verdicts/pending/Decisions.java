@@ -16,6 +16,9 @@ public final class Decisions {
   /** A verdict of broken or undecided. */
   public record Failure(int instance, Verdict verdict, @Nullable Evidence evidence) {}
 
+  /** The evidence of a failure that only closes its instance. Its words are part of the format. */
+  static final Evidence RETRACTED = new Evidence(null, "no instance");
+
   public final EpochInstances epochInstances;
 
   /** A bit for each instance of the epoch. */
@@ -74,7 +77,9 @@ public final class Decisions {
           int rule = all.rules()[instance + toRule];
           if (failure < failures.size() && failures.get(failure).instance == instance) {
             Failure failed = failures.get(failure++);
-            sink.accept(rule, node, epoch, index, failed.verdict, failed.evidence);
+            if (!RETRACTED.equals(failed.evidence)) {
+              sink.accept(rule, node, epoch, index, failed.verdict, failed.evidence);
+            }
           } else {
             sink.accept(rule, node, epoch, index, Verdict.MET, null);
           }

@@ -1,6 +1,9 @@
 package obligo.verdicts.pending;
 
+import java.util.Set;
 import java.util.function.LongPredicate;
+import obligo.language.Formula;
+import obligo.model.DelayedEvent;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import org.jspecify.annotations.Nullable;
@@ -14,14 +17,22 @@ public interface Doubts {
    *
    * @param delay its windows count from so many epochs earlier, since its trigger came late
    * @param mayHaveMatchIn false of an epoch if it has counted no event there
+   * @param moved the late events that it has counted in their own epochs
    */
-  record Basis(int delay, LongPredicate mayHaveMatchIn) {
+  record Basis(int delay, LongPredicate mayHaveMatchIn, Set<Moved> moved) {
     public static final Basis USUAL = new Basis(0);
 
     public Basis(int delay) {
       this(delay, _ -> true);
     }
+
+    public Basis(int delay, LongPredicate mayHaveMatchIn) {
+      this(delay, mayHaveMatchIn, Set.of());
+    }
   }
+
+  /** A node's late event, as one atom of a rule reads it. */
+  record Moved(Formula.EventAtom atom, int node, DelayedEvent event) {}
 
   Doubts NONE =
       new Doubts() {

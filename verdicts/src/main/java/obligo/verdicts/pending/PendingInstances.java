@@ -418,6 +418,11 @@ public final class PendingInstances {
     }
   }
 
+  /** Closes an instance that should not have been declared. The log gives out no verdict for it. */
+  public void retract(EpochInstances epochInstances, int entry, int slot) {
+    decide(epochInstances, entry, slot, Verdict.UNDECIDED, Decisions.RETRACTED);
+  }
+
   /**
    * Gives the verdict met to some of the {@linkplain EpochInstances#openSlots open slots} of an
    * entry.

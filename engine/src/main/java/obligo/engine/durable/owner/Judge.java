@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import obligo.engine.durable.rows.AskedRows;
 import obligo.engine.durable.rows.DurableContext;
 import obligo.engine.durable.rows.Weight;
+import obligo.engine.late.Relocation;
 import obligo.engine.rules.Plans;
 import obligo.language.Abandonments;
 import obligo.logic.Evaluator;
@@ -27,6 +28,7 @@ import obligo.planner.Need;
 import obligo.planner.RulePlan;
 import obligo.protocol.InstanceId;
 import obligo.verdicts.pending.Doubts;
+import obligo.verdicts.pending.PendingInstances;
 import org.jspecify.annotations.Nullable;
 
 /** Judges a stored instance. It then sets its deadlines and writes its rows, or deletes them. */
@@ -46,6 +48,7 @@ final class Judge {
 
   private final int owner;
   private final Plans plans;
+  private final PendingInstances pending;
   private final InstanceTable instances;
   private final StoredSteps steps;
   private final Deadlines deadlines;
@@ -54,14 +57,19 @@ final class Judge {
   private final Facts facts;
   private long standInsBefore;
 
+  /** Present if the facts of the instance that is being judged have had late events moved. */
+  private Doubts.@Nullable Basis moved;
+
   Judge(
       DurableContext context,
+      PendingInstances pending,
       InstanceTable instances,
       AskedSources sources,
       StoredSteps steps,
       Deadlines deadlines) {
     owner = context.node();
     plans = context.plans();
+    this.pending = pending;
     this.instances = instances;
     this.steps = steps;
     this.deadlines = deadlines;
@@ -72,6 +80,7 @@ final class Judge {
   /** Returns null if the instance stays open. */
   @Nullable Decision judge(StoredInstance instance) {
     standInsBefore = facts.workOnStandIns();
+    moved = null;
     Map<StoredSteps.Subject, StoredInstance> ownSteps =
         instance.rule.steps().isEmpty() ? Map.of() : steps.askedOf(instance);
     Decision decision = decide(instance, ownSteps);
@@ -103,7 +112,7 @@ final class Judge {
             subject ->
                 ownSteps.computeIfAbsent(
                     subject, _ -> steps.add(instance, subject, ownSteps.values())));
-    Forecast forecast = evaluator.forecast(instance.formula(), epoch, facts);
+    Forecast forecast = withLateEvents(instance, evaluator.forecast(instance.formula(), epoch, facts));
     Verdict verdict = forecast.verdict();
     if (forecast.isProved()) {
       return decision(
@@ -126,12 +135,22 @@ final class Judge {
     return null;
   }
 
+  private Forecast withLateEvents(StoredInstance it, Forecast asSaved) {
+    if (!asSaved.isProved() || it.residual != null || !pending.doubts().hasAny()) {
+      return asSaved;
+    }
+    var late =
+        Relocation.of(pending, it.id.epoch(), it.delay, it.rule, it.trigger(), asSaved.verdict());
+    moved = late.applyTo(facts) ? late.basis() : null;
+    return moved == null ? asSaved : evaluator.forecast(it.formula(), it.anchor(), facts);
+  }
+
   private Decision decision(StoredInstance instance, Verdict verdict, String reason) {
     boolean hasAllFacts = !instance.rule.steps().isEmpty() && instance.residual == null;
     return new Decision(
         verdict,
         new Evidence(instance.trigger(), reason),
-        new Doubts.Basis(instance.delay, hasAllFacts ? facts::hasRowIn : _ -> true));
+        moved != null ? moved : new Doubts.Basis(instance.delay, hasAllFacts ? facts::hasRowIn : _ -> true));
   }
 
   /** What is left to prove, unless it is about to get its verdict. This changes no row. */
@@ -202,7 +221,7 @@ final class Judge {
   }
 
   private void foldIfLarge(StoredInstance instance) {
-    if (matchesOf(instance) < Math.max(LEAST_MATCHES_TO_FOLD, 2 * instance.matchesAfterFolding)) {
+    if (moved != null || matchesOf(instance) < Math.max(LEAST_MATCHES_TO_FOLD, 2 * instance.matchesAfterFolding)) {
       return;
     }
     instance.residual = Residual.of(instance.formula(), instance.anchor(), facts);

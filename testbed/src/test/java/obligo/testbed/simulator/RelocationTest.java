@@ -1,0 +1,194 @@
+package obligo.testbed.simulator;
+
+import static obligo.model.Verdict.BROKEN;
+import static obligo.model.Verdict.MET;
+import static obligo.testbed.simulator.StoringCluster.A;
+import static obligo.testbed.simulator.StoringCluster.AUTH;
+import static obligo.testbed.simulator.StoringCluster.B;
+import static obligo.testbed.simulator.StoringCluster.C;
+import static obligo.testbed.simulator.StoringCluster.CAPTURE;
+import static obligo.testbed.simulator.StoringCluster.HUB;
+import static obligo.testbed.simulator.StoringCluster.LEG;
+import static obligo.testbed.simulator.StoringCluster.events;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import obligo.model.Batch;
+import obligo.model.DelayedEvent;
+import obligo.model.Event;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An instance is judged with its late events in their own epochs. */
+class RelocationTest {
+  private static final int FIRST_SEED = Integer.getInteger("firstSeed", 0);
+  private static final int SEEDS = Integer.getInteger("seeds", 4);
+  private static final int KEYS = 25;
+  private static final long NEVER = 10_000;
+
+  /** P and Q are captures and legs of the key, T is its trigger's type, and ~ is a place. */
+  private static final List<String> ALWAYS_DECIDED =
+      List.of(
+          "eventually[2,9] P at ~",
+          "once[0,8] P at ~",
+          "always[0,6] not P at ~",
+          "count[-6,4](P at ~) <= 1",
+          "count[0,12](P at ~) == 2",
+          "count[-5,0](T at a) <= 1",
+          "(not Q at ~) until[0,10] P at ~",
+          "(not Q at ~) since[0,10] P at ~",
+          "eventually[0,8] (P at ~ and eventually[0,4] Q at ~)",
+          "always[0,8] (not P at ~ or once[0,5] Q at ~)",
+          "eventually[0,6] count[0,3](P at ~) >= 2",
+          "(eventually[1,7] P at ~) implies eventually[3,9] P at ~",
+          "eventually[0,9] nodes(P at all) >= 2");
+
+  private static final List<String> OTHERS =
+      List.of(
+          "sum[-8,0](ref of P at ~) <= 3",
+          "max[-4,6](ref of P at ~) <= 2",
+          "not once[0,9] auth(id == x.id, before x) at a",
+          "eventually[0,7] capture(id == x.id, after x) at ~",
+          "some[0,8] c: P at ~ then eventually[1,5] leg(id == x.id, ref == c.ref) at ~",
+          "some[0,8] c: P at ~ then c.ref > x.ref and eventually[0,4] Q at ~",
+          "some[0,8] c: P at ~ then eventually[0,5] leg(id == x.id, after c) at ~");
+
+  @ParameterizedTest
+  @CsvSource({"b", "all"})
+  void aCaptureFromBeforeItsSaleHidesNoOther(String place) {
+    var nodes =
+        cluster("rule r on x: auth at a expect eventually[0,40] capture(id == x.id) at " + place, NEVER);
+    nodes.idle(20);
+    nodes.seal(A, events(AUTH, 1, 4));
+    var captures = new ArrayList<>(events(CAPTURE, 1, 4));
+    captures.addAll(events(CAPTURE, 1, 2));
+    nodes.end(B, LateMatchesTest.late(Batch.sealed(nodes.epoch, captures), 3, 10));
+    nodes.idle(20);
+    nodes.seal(B, events(CAPTURE, 2, 3));
+    nodes.idle(30);
+    assertThat(nodes.named).containsExactly("r 0 " + MET, "r 1 " + MET, "r 2 " + BROKEN);
+  }
+
+  /** Odd seeds use the store, which cannot count again what it has asked. Half have failovers. */
+  @Test
+  void inRandomCasesEachVerdictIsThatOfTheSortedEvents() {
+    long decided = 0;
+    long all = 0;
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
+      var random = new Random(seed * 7919L);
+      String rules = rules(random);
+      List<List<DelayedEvent>> saved = eventsByNode(random);
+      boolean stores = seed % 2 == 1;
+      Map<String, String> got =
+          verdicts(cluster(rules, stores ? 3 : NEVER), saved, seed % 4 < 2 ? 0 : 1 + random.nextInt(60));
+      Map<String, String> truth = verdicts(cluster(rules, NEVER), onTime(saved), 0);
+
+      assertThat(got.keySet()).as("seed %d", seed).isEqualTo(truth.keySet());
+      all += got.size();
+      got.entrySet()
+          .removeIf(it -> it.getValue().equals("UNDECIDED") && (stores || it.getKey().startsWith("o")));
+      decided += got.size();
+      assertThat(truth).as("seed %d:%n%s", seed, rules).containsAllEntriesOf(got);
+    }
+    assertThat(decided).isGreaterThan(all * 2 / 3);
+  }
+
+  /** No verdict can come before every late event has. */
+  private static String rules(Random random) {
+    var text = new StringBuilder();
+    Map.of("d", ALWAYS_DECIDED, "o", OTHERS).entrySet().stream()
+        .sorted(Map.Entry.comparingByKey())
+        .forEach(
+            kind -> {
+              for (int i = 0; i < kind.getValue().size(); i++) {
+                String formula =
+                    kind.getValue()
+                        .get(i)
+                        .replace("P", "capture(id == x.id)")
+                        .replace("Q", "leg(id == x.id)")
+                        .replace("T", "auth(id == x.id)")
+                        .replace("~", List.of("b", "all", "here").get(random.nextInt(3)));
+                text.append(
+                    ("rule %s%d on x: auth at a expect ((eventually[45,45] leg(id == -1) at c) and (%s))"
+                            + " or always[45,45] not leg(id == -1) at c\n")
+                        .formatted(kind.getKey(), i, formula));
+              }
+            });
+    return text.toString();
+  }
+
+  /** Each node's are in the order of their times. A trigger's ref is its own. */
+  private static List<List<DelayedEvent>> eventsByNode(Random random) {
+    List<List<DelayedEvent>> byNode = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    for (int i = 0; i < 10 * KEYS; i++) {
+      int type = i % 5 == 0 ? AUTH : i % 5 == 1 ? LEG : CAPTURE;
+      int own = type == AUTH ? random.nextInt(12, 22) : random.nextInt(2, 34);
+      long[] words = {random.nextInt(KEYS), type == AUTH ? i : random.nextInt(4)};
+      byNode
+          .get(type == AUTH ? A : random.nextInt(3))
+          .add(
+              new DelayedEvent(
+                  own,
+                  own + (random.nextInt(3) == 0 ? random.nextInt(1, 12) : 0),
+                  new Event(type, words, Event.NO_TEXTS)));
+    }
+    IntStream.range(50, 70)
+        .forEach(at -> byNode.get(C).add(new DelayedEvent(at, at, events(LEG, -1, 0).getFirst())));
+    byNode.forEach(all -> all.sort(Comparator.comparingLong(DelayedEvent::earliest)));
+    return byNode;
+  }
+
+  private static List<List<DelayedEvent>> onTime(List<List<DelayedEvent>> byNode) {
+    return byNode.stream()
+        .map(
+            all ->
+                all.stream()
+                    .map(it -> new DelayedEvent(it.earliest(), it.earliest(), it.event()))
+                    .toList())
+        .toList();
+  }
+
+  /** By rule and trigger. One monitor is replaced in the epoch of the failover, unless that is 0. */
+  private static Map<String, String> verdicts(
+      StoringCluster nodes, List<List<DelayedEvent>> byNode, int failover) {
+    for (int epoch = 0; epoch < 100; epoch++) {
+      for (int node = A; node <= C; node++) {
+        nodes.cluster.save(node, LateMatchesTest.savedIn(epoch, byNode.get(node)));
+      }
+      nodes.cluster.runFor(100);
+      if (failover > 0 && epoch == failover) {
+        nodes.restart(failover % (HUB + 1));
+      }
+    }
+    nodes.cluster.runFor(20_000);
+    return IntStream.range(0, nodes.named.size())
+        .boxed()
+        .collect(
+            Collectors.toMap(
+                at -> {
+                  String[] words = nodes.named.get(at).split(" ", -1);
+                  Batch saved = LateMatchesTest.savedIn(nodes.verdictEpochs.get(at), byNode.get(A));
+                  return words[0] + " " + saved.events().get(Integer.parseInt(words[1]));
+                },
+                at -> nodes.verdicts.get(at).name(),
+                (one, other) -> one + " and " + other,
+                TreeMap::new));
+  }
+
+  private static StoringCluster cluster(String rules, long storedAtAge) {
+    return new StoringCluster(rules) {
+      @Override
+      public long durableAgeEpochs() {
+        return storedAtAge;
+      }
+    };
+  }
+}
