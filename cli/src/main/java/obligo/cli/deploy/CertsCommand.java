@@ -1,6 +1,7 @@
 package obligo.cli.deploy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,6 +68,11 @@ public final class CertsCommand implements Subcommand {
               + ". Put "
               + secrets.revoked()
               + " beside each client's ca.crt, and restart the client");
+      System.err.println(
+          Files.exists(secrets.revocationList())
+              ? "Clients that are not ours need %s, as in curl --crlfile. If one can read no such list, replace the authority with --rotate"
+                  .formatted(secrets.revocationList())
+              : "This authority cannot list its revocations for clients that are not ours, such as curl. To protect those, replace it with --rotate");
     }
     if (rotate != null) {
       take(rotate, new Rotation(secrets, deployment.processes()));

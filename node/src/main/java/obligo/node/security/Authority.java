@@ -16,6 +16,8 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
+import java.util.Optional;
 import obligo.formats.DurableFiles;
 import obligo.formats.Revocations;
 import obligo.formats.Trust;
@@ -25,16 +27,20 @@ import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
 import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.CRLNumber;
+import org.bouncycastle.asn1.x509.CRLReason;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v2CRLBuilder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.ContentSigner;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
@@ -60,16 +66,27 @@ final class Authority {
 
   static Authority openOrCreate(Secrets secrets) throws IOException {
     if (!DurableFiles.exists(secrets.authorityCertificate())) {
-      DurableFiles.replaceSecret(secrets.authorityCertificate(), create(secrets.authorityKey()));
+      String certificate = create(secrets, secrets.authorityKey());
+      DurableFiles.replaceSecret(secrets.authorityCertificate(), certificate);
     }
     return open(secrets);
   }
 
   /** Saves the key of a new authority, and returns its certificate, in PEM. */
-  static String create(Path keyFile) throws IOException {
+  static String create(Secrets secrets, Path keyFile) throws IOException {
     KeyPair keys = newKeys();
     DurableFiles.replaceSecret(keyFile, pem(keys.getPrivate()));
-    return certifyItself(keys);
+    String certificate = certifyItself(keys);
+    new RevocationList(secrets).record(certificate);
+    return certificate;
+  }
+
+  static Optional<Authority> ifKeyOf(Path keyFile, X509Certificate authority) throws IOException {
+    return DurableFiles.exists(keyFile)
+        ? Optional.of(Pem.privateKey(keyFile))
+            .filter(key -> isPair(key, authority.getPublicKey()))
+            .map(key -> new Authority(key, authority))
+        : Optional.empty();
   }
 
   static Authority open(Secrets secrets) throws IOException {
@@ -108,8 +125,26 @@ final class Authority {
     return Trust.isSignedBy(certificate, own);
   }
 
+  /** A standard list of revocations, in PEM. It outlasts its certificates. */
+  String listAsRevoked(List<X509Certificate> revoked) throws IOException {
+    Instant now = Instant.now();
+    Date dated = Date.from(now.minus(CLOCK_ERROR));
+    var list =
+        new X509v2CRLBuilder(NAME, dated)
+            .setNextUpdate(Date.from(now.plus(LIFE)))
+            .addExtension(Extension.cRLNumber, false, new CRLNumber(BigInteger.valueOf(revoked.size())))
+            .addExtension(
+                Extension.authorityKeyIdentifier,
+                false,
+                identifiers().createAuthorityKeyIdentifier(own.getPublicKey()));
+    revoked.forEach(it -> list.addCRLEntry(it.getSerialNumber(), dated, CRLReason.unspecified));
+    return pem(list.build(signer(key)));
+  }
+
   /** A new key and its certificate, in PEM. */
-  String issue(ProcessSpec process, Revocations revoked) throws IOException {
+  record Issued(String key, String certificate) {}
+
+  Issued issue(ProcessSpec process, Revocations revoked) throws IOException {
     KeyPair its = newKeys();
     int kind = IPAddress.isValid(process.host()) ? GeneralName.iPAddress : GeneralName.dNSName;
     var certificate =
@@ -122,7 +157,7 @@ final class Authority {
                 Extension.authorityKeyIdentifier,
                 false,
                 identifiers().createAuthorityKeyIdentifier(own.getPublicKey()));
-    return pem(its.getPrivate()) + pem(sign(key, certificate));
+    return new Issued(pem(its.getPrivate()), pem(sign(key, certificate)));
   }
 
   private static X500Name subjectOf(ProcessSpec process) {
@@ -139,7 +174,7 @@ final class Authority {
             keys.getPrivate(),
             draft(NAME, keys.getPublic(), new BigInteger(63, RANDOM))
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign))
                 .addExtension(
                     Extension.subjectKeyIdentifier,
                     false,
@@ -154,8 +189,12 @@ final class Authority {
   }
 
   private static X509CertificateHolder sign(PrivateKey key, X509v3CertificateBuilder draft) {
+    return draft.build(signer(key));
+  }
+
+  private static ContentSigner signer(PrivateKey key) {
     try {
-      return draft.build(new JcaContentSignerBuilder(SIGNATURE).build(key));
+      return new JcaContentSignerBuilder(SIGNATURE).build(key);
     } catch (OperatorCreationException e) {
       throw new IllegalStateException("this Java cannot sign with ECDSA", e);
     }
@@ -179,7 +218,7 @@ final class Authority {
     }
   }
 
-  private static String pem(Object keyOrCertificate) throws IOException {
+  static String pem(Object keyOrCertificate) throws IOException {
     StringWriter text = new StringWriter();
     try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
       writer.writeObject(

@@ -6,6 +6,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
@@ -33,6 +34,19 @@ final class Pem {
       return List.copyOf(all);
     } catch (GeneralSecurityException e) {
       throw new BadInput(file + " holds no valid certificate", e);
+    }
+  }
+
+  static List<X509CRL> lists(Path file) {
+    try {
+      var factory = CertificateFactory.getInstance("X.509");
+      List<X509CRL> all = new ArrayList<>();
+      for (byte[] block : blocks(file, "X509 CRL")) {
+        all.add((X509CRL) factory.generateCRL(new ByteArrayInputStream(block)));
+      }
+      return List.copyOf(all);
+    } catch (GeneralSecurityException e) {
+      throw new BadInput(file + " holds no valid list of revocations", e);
     }
   }
 

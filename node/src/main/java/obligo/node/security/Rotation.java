@@ -19,9 +19,10 @@ public record Rotation(Secrets secrets, List<ProcessSpec> processes) {
   public void begin() throws IOException {
     Authority present = Authority.open(secrets);
     if (!isUnderWay()) {
-      String next = Authority.create(nextKey());
+      String next = Authority.create(secrets, nextKey());
       DurableFiles.replaceSecret(secrets.authorityCertificate(), present.certificatePem() + next);
     }
+    new RevocationList(secrets).publish();
   }
 
   /** Gives every process a new key, certified by the second authority. */
@@ -44,6 +45,7 @@ public record Rotation(Secrets secrets, List<ProcessSpec> processes) {
           "the new authority has yet to certify the processes. Run this with --rotate issue first");
     }
     DurableFiles.replaceSecret(secrets.authorityCertificate(), present.certificatePem());
+    new RevocationList(secrets).publish();
   }
 
   private boolean isUnderWay() {
@@ -51,7 +53,7 @@ public record Rotation(Secrets secrets, List<ProcessSpec> processes) {
   }
 
   private Path nextKey() {
-    return secrets.folder().resolve("next-ca.key");
+    return secrets.nextAuthorityKey();
   }
 
   private List<ProcessSpec> notSignedBy(Authority authority) {

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateParsingException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
@@ -38,6 +39,11 @@ public record Secrets(Path folder) {
     return folder.resolve("ca.key");
   }
 
+  /** Exists only during the first step of a {@link Rotation}. */
+  Path nextAuthorityKey() {
+    return folder.resolve("next-ca.key");
+  }
+
   /** A process's key and certificate, in PEM. */
   public Path identity(String process) {
     return folder.resolve("processes").resolve(process + ".pem");
@@ -46,6 +52,11 @@ public record Secrets(Path folder) {
   /** The {@link Revocations}. It is not secret. */
   public Path revoked() {
     return folder.resolve(Revocations.FILE);
+  }
+
+  /** The same as a {@link RevocationList}, if the authority can vouch for one. It is not secret. */
+  public Path revocationList() {
+    return folder.resolve("revoked.crl");
   }
 
   Trust trust() {
@@ -128,8 +139,16 @@ public record Secrets(Path folder) {
     }
     Authority authority = Authority.openOrCreate(this);
     Revocations revoked = Revocations.read(revoked());
+    List<Authority.Issued> issued = new ArrayList<>();
     for (ProcessSpec process : processes) {
-      DurableFiles.replaceSecret(identity(process.name()), authority.issue(process, revoked));
+      issued.add(authority.issue(process, revoked));
     }
+    var list = new RevocationList(this);
+    list.record(issued.stream().map(Authority.Issued::certificate).collect(Collectors.joining()));
+    for (int at = 0; at < issued.size(); at++) {
+      Authority.Issued its = issued.get(at);
+      DurableFiles.replaceSecret(identity(processes.get(at).name()), its.key() + its.certificate());
+    }
+    list.publish();
   }
 }
