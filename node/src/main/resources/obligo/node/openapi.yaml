@@ -1112,6 +1112,7 @@ components:
               behind_epochs: {type: [integer, "null"], format: int64}
               ahead_epochs: {type: integer, format: int64, description: "How far its ledger is ahead of the others, or 0."}
               waiting: {$ref: "#/components/schemas/ByRule"}
+              waiting_at_least: {type: boolean, description: Whether the counts of the instances that wait for it are only lower bounds.}
               source: {$ref: "#/components/schemas/Source"}
         partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
 
@@ -1160,6 +1161,7 @@ components:
               open_instances: {type: [integer, "null"], format: int64}
               events_per_s: {type: number}
               waiting: {type: integer, format: int64}
+              waiting_at_least: {type: boolean, description: Whether the counts of the instances that wait for it are only lower bounds.}
               source: {$ref: "#/components/schemas/Source"}
               waiting_rules: {$ref: "#/components/schemas/ByRule", description: The five with most.}
         partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
@@ -1345,7 +1347,7 @@ components:
           items:
             type: object
             required: [node, answered_through, instances]
-            properties: {node: {type: string}, answered_through: {type: integer, format: int64}, instances: {$ref: "#/components/schemas/ByRule"}}
+            properties: {node: {type: string}, answered_through: {type: integer, format: int64}, instances: {$ref: "#/components/schemas/ByRule"}, at_least: {type: boolean}}
 
     Activity:
       description: For the overview's estimates. An origin is a time less the length of all the epochs before it.

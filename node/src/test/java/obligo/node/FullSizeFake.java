@@ -114,6 +114,7 @@ final class FullSizeFake implements AutoCloseable {
         5000L,
         6e4 * Math.pow(n + 1, -0.7),
         n == 7 ? 1000 * (NODES - 1) : 0,
+        n == 7,
         Map.of(),
         null);
   }

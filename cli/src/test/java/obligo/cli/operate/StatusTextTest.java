@@ -27,8 +27,8 @@ class StatusTextTest {
                 new Member("s0", "m2", "", false, Map.of())),
             List.of(
                 new Node(
-                    "r0", "r0", new Position(18, 0), false, false, 17L, 50L, 0L, 0, Map.of(), null),
-                new Node("s0", null, null, false, false, null, null, null, 0, waiting, null)),
+                    "r0", "r0", new Position(18, 0), false, false, 17L, 50L, 0L, 0, Map.of(), false, null),
+                new Node("s0", null, null, false, false, null, null, null, 0, waiting, true, null)),
             List.of(new Partition(0, null, null, null, null)),
             List.of(new ClusterStatus.CostlyRule("hot", "r0", 30)),
             Map.of(),
@@ -44,7 +44,7 @@ class StatusTextTest {
               partition 0 has no leader
 
             NODE       SERVED BY  NEXT EPOCH    BEHIND        OPEN  WAITING ON IT
-            s0         nobody              ?         ?           ?  50 (b 40, c 7, d 2, and 1 more)
+            s0         nobody              ?         ?           ?  at least 50 (b 40, c 7, d 2, and 1 more)
             r0         r0                 18         0          50  0
 
             Late because of what they cost:
@@ -88,7 +88,7 @@ class StatusTextTest {
             List.of(),
             Map.of(),
             List.of(assumes));
-    return new Node(name, name, null, false, false, 0L, 0L, 0L, 0, Map.of(), source);
+    return new Node(name, name, null, false, false, 0L, 0L, 0L, 0, Map.of(), false, source);
   }
 
   @Test
@@ -126,7 +126,7 @@ class StatusTextTest {
   }
 
   private static Node node(String name, boolean silent) {
-    return new Node(name, name, new Position(18, 0), false, silent, 17L, 0L, 0L, 0, Map.of(), null);
+    return new Node(name, name, new Position(18, 0), false, silent, 17L, 0L, 0L, 0, Map.of(), false, null);
   }
 
   private static String textOf(Node... nodes) {

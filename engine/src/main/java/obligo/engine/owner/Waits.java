@@ -2,6 +2,8 @@ package obligo.engine.owner;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +18,7 @@ public final class Waits {
   public static final int OVERDUE_EPOCHS = 5;
 
   /** A node, how far it has answered, and the instances that wait for it by their rules' names. */
-  public record Wait(int node, long through, Map<String, Long> instances) {}
+  public record Wait(int node, long through, Map<String, Long> instances, boolean isAtLeast) {}
 
   private static final class Tally {
     final Object2LongOpenHashMap<String> instances = new Object2LongOpenHashMap<>();
@@ -26,6 +28,7 @@ public final class Waits {
 
   private final Int2ObjectMap<Tally> byNode = new Int2ObjectOpenHashMap<>();
   private final Map<String, Long> costly = new TreeMap<>();
+  private final IntSet withUncounted = new IntOpenHashSet();
   private long begun;
   private String currentRule = "";
   private int currentInstances;
@@ -34,6 +37,11 @@ public final class Waits {
     Tally tally = tallyOf(node);
     tally.through = Math.min(tally.through, through);
     tally.instances.addTo(rule, instances);
+  }
+
+  /** Notes that more instances may wait for a node than are counted. */
+  public void noteUncounted(int node) {
+    withUncounted.add(node);
   }
 
   private Tally tallyOf(int node) {
@@ -84,7 +92,7 @@ public final class Waits {
         .intStream()
         .sorted()
         .mapToObj(
-            node -> new Wait(node, tallyOf(node).through, new TreeMap<>(tallyOf(node).instances)))
+            node -> new Wait(node, tallyOf(node).through, new TreeMap<>(tallyOf(node).instances), withUncounted.contains(node)))
         .toList();
   }
 }

@@ -42,6 +42,7 @@ public final class Census {
   private final Map<String, ProcessReport> reports = new HashMap<>();
   private final Map<Integer, Leader> leaders = new HashMap<>();
   private final Map<String, Map<String, Long>> waiting = new HashMap<>();
+  private final Set<String> withUncounted = new HashSet<>();
   private final long present;
   private long newestEnded = -1;
 
@@ -73,6 +74,9 @@ public final class Census {
     for (ProcessReport.Wait wait : lead.waits()) {
       Map<String, Long> byRule = waiting.computeIfAbsent(wait.node(), _ -> new TreeMap<>());
       wait.instances().forEach((rule, count) -> byRule.merge(rule, count, Long::sum));
+      if (wait.atLeast()) {
+        withUncounted.add(wait.node());
+      }
     }
   }
 
@@ -211,6 +215,7 @@ public final class Census {
         lead.map(this::behindEpochs).orElse(null),
         lead.map(this::aheadEpochs).orElse(0L),
         waiting.getOrDefault(name, Map.of()),
+        withUncounted.contains(name),
         lead.map(Lead::source).orElse(null));
   }
 

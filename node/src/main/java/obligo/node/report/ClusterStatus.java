@@ -62,6 +62,7 @@ public record ClusterStatus(
    *     count as not done
    * @param aheadEpochs how far its ledger is ahead of the present, if that is too far for jitter
    * @param waiting how many instances of each rule, of any owner, wait for this node
+   * @param waitingAtLeast whether those counts are only lower bounds
    */
   public record Node(
       String name,
@@ -74,6 +75,7 @@ public record ClusterStatus(
       @Nullable Long behindEpochs,
       long aheadEpochs,
       Map<String, Long> waiting,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) boolean waitingAtLeast,
       @Nullable SourceStatus source) {}
 
   /**

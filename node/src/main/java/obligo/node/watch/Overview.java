@@ -1,5 +1,7 @@
 package obligo.node.watch;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Map;
 import obligo.node.report.Activity.Percentiles;
@@ -32,6 +34,7 @@ public record Overview(
    * A ledger node; see {@link ClusterStatus.Node}.
    *
    * @param waiting how many instances, of any owner, wait for it
+   * @param waitingAtLeast whether all counts of those are only lower bounds
    * @param waitingRules the few rules with most of those
    */
   public record Node(
@@ -46,6 +49,7 @@ public record Overview(
       @Nullable Long openInstances,
       double eventsPerS,
       long waiting,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) boolean waitingAtLeast,
       Map<String, Long> waitingRules,
       @Nullable SourceStatus source) {}
 

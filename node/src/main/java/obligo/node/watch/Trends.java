@@ -93,6 +93,7 @@ public final class Trends {
         node.openInstances(),
         Math.rint(eventsPerS * 10) / 10,
         Look.sum(node.waiting()),
+        node.waitingAtLeast(),
         rules,
         node.source());
   }

@@ -112,7 +112,7 @@ function blame(node, overview) {
     html(`span.dot.${condition(node)}`),
     html("b", link("node", node.name)),
     html("span", lag(node, overview.epoch_ms)),
-    owners > 0 && html("span.where", `${whole(node.waiting)} wait, at ${counted(owners, "owner")}`),
+    owners > 0 && html("span.where", `${node.waiting_at_least ? "≥ " : ""}${whole(node.waiting)} wait, at ${counted(owners, "owner")}`),
   );
 }
 

@@ -63,7 +63,7 @@ export function nodePage(signal, name) {
         figure("Events a second", compact(node.events_per_s), source),
         figure("Saved through epoch", whole(node.saved_through), lag(node, overview.epoch_ms)),
         figure("Open instances", compact(node.served_by ? node.open_instances : NaN), "that it owns"),
-        figure("Waiting on it", compact(node.waiting), "instances, of any owner"),
+        figure("Waiting on it", (node.waiting_at_least ? "≥ " : "") + compact(node.waiting), "instances, of any owner"),
       );
       show(lists, waits(node, overview));
     },

@@ -53,11 +53,12 @@ function figures({ history, nodes, partitions }) {
   const open = [...nodes, ...partitions].reduce((sum, owner) => sum + owner.open_instances, 0);
   const partial = [...nodes, ...partitions].some((owner) => owner.open_instances === null);
   const waiting = nodes.reduce((sum, node) => sum + node.waiting, 0);
+  const orMore = nodes.some((node) => node.waiting_at_least) ? "≥ " : "";
   const perEvent = (bytes) => `${compact(bytes / now.events_per_s)} B`;
   return [
     figure("Events a second", compact(now.events_per_s), `saved by ${counted(nodes.length, "node")}`),
     figure("Verdicts a second", compact(verdicts(now)), `${compact(now.broken_per_s)} broken`),
-    figure("Open instances", (partial ? "≥ " : "") + compact(open), `${compact(waiting)} wait on a late node`),
+    figure("Open instances", (partial ? "≥ " : "") + compact(open), `${orMore}${compact(waiting)} wait on a late node`),
     figure("Delay, p99", duration(now.delay_ms?.p99), `estimate; at most ${duration(now.delay_ms?.max)}`),
     figure(
       "Byte share",

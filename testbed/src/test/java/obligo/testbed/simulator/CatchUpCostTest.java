@@ -62,7 +62,7 @@ class CatchUpCostTest {
     }
     cluster.idle(100, 0);
     assertThat(monitor(cluster, 0).status().waits())
-        .containsExactly(new MonitorStatus.Wait(1, -1, Map.of("acked", 200L)));
+        .containsExactly(new MonitorStatus.Wait(1, -1, Map.of("acked", 200L), false));
     cluster.seal(1, events(ACK, 1, _ -> 0));
     cluster.idle(10, 0);
     assertThat(cluster.verdictsOf("acked")).containsExactly(Verdict.MET);

@@ -876,7 +876,7 @@ class DurablePathTest {
     cluster.runFor(1_000);
 
     assertThat(cluster.leader(0).orElseThrow().monitor().status().waits())
-        .containsExactly(new MonitorStatus.Wait(1, 39, Map.of("r", 100L)));
+        .containsExactly(new MonitorStatus.Wait(1, 39, Map.of("r", 100L), false));
   }
 
   /** No window ends, and the settler ends no further epoch that would bring its silence along. */

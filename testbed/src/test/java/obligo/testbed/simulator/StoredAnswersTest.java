@@ -64,8 +64,7 @@ class StoredAnswersTest {
   }
 
   @Test
-  @KnownBug(value = "status-counts", fails = "expected: 10000L")
-  void allThatWaitForASilentNodeAreCounted() {
+  void aCountThatLeavesSomeOutIsCalledALowerBound() {
     var run =
         new StoringCluster(
             "rule r on h: auth at a expect eventually[0,50] capture(id == h.id) at b");
@@ -78,7 +77,8 @@ class StoredAnswersTest {
 
     MonitorStatus status = run.cluster.leader(A).orElseThrow().monitor().status();
     assertThat(status.waits()).map(MonitorStatus.Wait::node).containsExactly(B);
-    assertThat(status.waits().getFirst().instances().get("r")).isEqualTo(10_000L);
+    assertThat(status.waits().getFirst().instances().get("r")).isBetween(1_000L, 10_000L);
+    assertThat(status.waits().getFirst().isAtLeast()).isTrue();
   }
 
   @ParameterizedTest(name = "{0} instances, {1} epochs")

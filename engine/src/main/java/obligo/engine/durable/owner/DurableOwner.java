@@ -198,15 +198,17 @@ public final class DurableOwner {
     for (AskedSource asked : sources.all()) {
       if (asked.heard().cursor().through().least() < epoch) {
         int limit = Math.max(LEAST_COUNTED_OF_A_NODE, left / 2);
-        Set<InstanceId> due = new TreeSet<>(deadlines.peek(asked, epoch, limit));
-        instances
-            .scan(asked.heard().cursor().end(), end, limit)
-            .rows()
-            .forEach(each -> due.add(each.instance()));
+        List<InstanceId> peeked = deadlines.peek(asked, epoch, limit);
+        Set<InstanceId> due = new TreeSet<>(peeked);
+        InstanceTable.Page unasked = instances.scan(asked.heard().cursor().end(), end, limit);
+        unasked.rows().forEach(each -> due.add(each.instance()));
         due.stream()
             .filter(id -> id.isBefore(end))
             .forEach(id -> countWait(id, asked, epoch, waits));
         left -= due.size();
+        if (peeked.size() >= limit || !unasked.isLast()) {
+          Arrays.stream(asked.nodes()).forEach(waits::noteUncounted);
+        }
       }
     }
     if (lastHeard != null
