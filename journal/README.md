@@ -163,6 +163,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [The manual](the-manual.md)
 - [Checking sums, sources and growth from outside](checking-sums-sources-and-growth.md)
 - [Checking restores, moves and surviving copies](checking-restores-moves-and-survivors.md)
+- [Moving late matches to their own epochs](moving-late-matches.md)
 - [Attacking late triggers, the control log and the console's counts](attacking-late-triggers-and-the-control-log.md)
 
 ## Runs and results

@@ -45,6 +45,5 @@ It misses an old instance if nothing newer was logged before it.
 
 ## What remains
 
-- An open instance cannot be told from one whose verdict retention has dropped.
-- Met verdicts have no keys: those would take more room than the verdicts.
+- Met verdicts have no keys: those would take more room than the verdicts. So `find` [asks what is open](bugs/u6-find-denies-a-verdict.md#asking-what-is-open).
 - Retention apart for met verdicts does not fit this design. Chunks are equal on all replicas, and snapshots name their checksums, so thinning them is a change of the replicated state.

@@ -28,7 +28,7 @@ Its first random cases passed without the fix, since one late event seldom chang
 **Cost.**
 
 - Version 7 of the journal, and a new kind of message between monitors. Each replica of a journal and each monitor keeps up to 4 MiB of late events.
-- An instance whose boundary was crossed is `undecided`, where a run over the sorted records would decide it.
+- An instance whose boundary was crossed is `undecided` unless the event can be [moved](../moving-late-matches.md), where a run over the sorted records would decide it.
 - Tests that name a bound event other than the trigger are taken to pass. For a rule with steps that counts only if the instance has a match in the late event's epoch, or has been folded, or if the event may have left a window and one more match could overturn the verdict. A first version made every open instance of such a rule `undecided`.
 - Beyond the 4 MiB, about 16,000 events, the oldest lose their fields, and then count against every instance with a boundary in their time, unless a match could only have spoken against its verdict.
 

@@ -51,12 +51,22 @@ Each case has two runs that save the same batches, and whose sorted records give
 - **A range of times.** By arrival a batch says only between which epochs a late event happened. If the verdict differs between two of them, put the event in one for the first run and in the other for the second. That includes a rule that began or ended in the range.
 - **Deleted epochs.** Let the two runs differ only in an event that has been trimmed.
 
+## Events that cross a window's end
+
+Such an instance is now [judged again with the event in its own epoch](../moving-late-matches.md). That includes a trigger which its rule counts.
+
+## A rule that was added since
+
+It gave `undecided` for a late event from before it, where there should be no instance. So did a rule whose old trigger the event did not pass. The log works out an epoch's instances from its version's triggers, so the owner cannot leave one out. It now **retracts** it in the record that declares it, and the log gives out nothing. That is a failure with a reserved reason, in version 12 of the verdict records. `FormerRulesTest.whateverBecameOfTheRule` and `LateAfterAChangeTest` show it.
+
+`find` listed only the rules of the saving epoch, and of an exact time. It now goes by the whole range of times. If the node does not answer, it looks in the log for a verdict of any earlier form.
+
 ## What is open
 
-These are still `undecided`, though the saved events decide them. No proof is claimed, and no fix was built.
+These are still `undecided`, though the saved events decide them. No proof is claimed.
 
-- **Its rule has been changed or removed**, and the trigger's fields alone do not decide the old form. `LateTriggersTest.aRuleThatWasRemovedMeanwhileStillReadsOtherEvents` is expected to fail. An added rule likewise gives `undecided` for an event from before it, where there should be no instance.
-- **A [late event](late-event.md) has crossed an end of a window, and may have changed the verdict.** That includes the trigger, if the rule counts it: `LateTriggersTest.itCountsItselfInItsOwnEpoch` is expected to fail. The owner knows both epochs of the event, so it could move the match in its readings. Each of its three paths keeps those in another form, and some keep only a first match or a total.
+- **Its rule has been changed or removed**, and the trigger's fields alone do not decide the old form. `LateTriggersTest.aRuleThatWasRemovedMeanwhileStillReadsOtherEvents` is expected to fail.
+- **A late event has crossed an end of a window, may have changed the verdict, and [cannot be moved](../moving-late-matches.md#what-cannot-be-moved).**
 - **The rule has a match in its own epoch and node**, but either order would give the same verdict.
 - **By arrival**, though every time in the range would give the same verdict.
 - **Its states' past is released**, though the journal still has those epochs. Monitors could release them `max_lateness` later, at the cost of keeping that much more.

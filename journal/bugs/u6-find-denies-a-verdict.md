@@ -1,6 +1,6 @@
 # U6: `find` said "no verdict" of an instance that had one
 
-**Still open.** `find` says `unknown` of an open instance once the log has dropped old verdicts. It says so of a met one too, if its epoch's verdicts are spread over gigabytes of the log, as deadlines of days can cause. A way round: `explain` the instance. See also [An index of the verdict log](../an-index-of-the-log.md#what-remains).
+**Fixed**, in the end by [asking what is open](#asking-what-is-open).
 
 Found by the review of `79f4c43`.
 
@@ -22,3 +22,23 @@ would not bound that search, since a chunk may hold verdicts of any earlier epoc
 `LogSearchTest.aVerdictThatWasLoggedLongAfterItWasDecidedIsFound` shows it, and is expected to fail.
 
 [An index](../an-index-of-the-log.md) has since replaced this search.
+
+## Asking what is open
+
+With the index, `find` still said `unknown` of an open instance once the log had dropped old verdicts. It said so of a met one too, if its epoch's verdicts were spread over gigabytes.
+
+**Fix.** The partition's own pending set and shelf hold every open instance, so `find` asks those first. Of the others, the index finds the failures at once. So if the search for a met verdict runs out of time, an instance that is neither open nor failed is met.
+
+That needs a log which has dropped no verdict of the epoch. No verdict comes before its epoch is declared, so each snapshot notes how far every owner had come, at up to 64 places in the log. That is the format `declared-epochs`.
+
+| other ways | why not |
+| --- | --- |
+| ask the owner | it may be away, and does not know what the log has taken |
+| an entry in the index for each met verdict | it would take more room than the verdict |
+| a search that goes on where it stopped | a terabyte would take many minutes |
+
+**Tests.** The two tests of `LogSearchTest` that were expected to fail, `GoldenDeclaredEpochsTest`, and `OpenRulesTest`, on a real cluster.
+
+**Cost.** The look at the pending set holds up the replica's next entry, for as long as it takes to read one epoch.
+
+**What stays `unknown`.** An instance whose verdict retention has deleted, or may have. The log is unsure of that for the oldest few per cent of what it keeps, for epochs from before level 9, and after `accept-loss`. Even there, a verdict that it still has is shown if the search reaches it in time.

@@ -30,9 +30,11 @@ public record MonitorStatus(
     Map<String, Long> costly,
     @Nullable JournalNeed need) {
 
-  /** Instances that wait for a node's answers, counted by the name of their rule.
+  /**
+   * Instances that wait for a node's answers, counted by the name of their rule.
    *
    * @param isAtLeast whether there may be more. To read all stored ones would stall the monitor
    */
-  public record Wait(int node, long answeredThrough, Map<String, Long> instances, boolean isAtLeast) {}
+  public record Wait(
+      int node, long answeredThrough, Map<String, Long> instances, boolean isAtLeast) {}
 }

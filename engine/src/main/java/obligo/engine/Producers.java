@@ -37,7 +37,10 @@ final class Producers {
         producer.openInstances(),
         knowsAllInstances && producer.logged(producer.newsStamp()),
         waits.all().stream()
-            .map(each -> new MonitorStatus.Wait(each.node(), each.through(), each.instances(), each.isAtLeast()))
+            .map(
+                each ->
+                    new MonitorStatus.Wait(
+                        each.node(), each.through(), each.instances(), each.isAtLeast()))
             .toList(),
         waits.costly(),
         need);

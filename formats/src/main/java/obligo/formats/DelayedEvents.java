@@ -138,10 +138,13 @@ public final class DelayedEvents {
       long earliest = in.readZigzag();
       long saved = earliest + in.readVarint();
       long kind = in.readAtMost(2 * EXACT - 1);
- int type = (int) (kind % EXACT) - 1;
+      int type = (int) (kind % EXACT) - 1;
       events.add(
           new DelayedEvent(
-              earliest, saved, type < 0 ? null : BatchBytes.readWithLengths(type, in), kind >= EXACT));
+              earliest,
+              saved,
+              type < 0 ? null : BatchBytes.readWithLengths(type, in),
+              kind >= EXACT));
     }
     return events;
   }

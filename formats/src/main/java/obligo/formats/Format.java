@@ -38,7 +38,8 @@ public enum Format {
    * late its events are and where it restates, and to a snapshot all late events. Version 8 adds to
    * a post the digests of its records' undeclared members, and a list of its late events. Version 9
    * adds the paths of those members, a source's exact writers and doubts, and repeats that count
-   * beside a restatement. Version 10 adds a batch's bookmark.
+   * beside a restatement. Version 10 adds a batch's bookmark, and whether a late event's time is
+   * exact.
    */
   JOURNAL(Scope.STORED, 'J', 2, 10),
 
@@ -48,7 +49,8 @@ public enum Format {
    * Version 9 adds to a change of rules the epoch from which its states are followed. In version
    * 10, evidence may name a node that its version lacks, and a change may spare nodes from its
    * abandonment. Version 11 adds the verdicts of late events under rules that are no longer in
-   * force. In version 12 the control log may pass on a version that a restore has put back.
+   * force. In version 12 the control log may pass on a version that a restore has put back, and an
+   * owner may retract an instance.
    */
   VERDICT_RECORDS(Scope.STORED, 'R', 7, 12),
 
@@ -57,6 +59,9 @@ public enum Format {
 
   /** A partition's commands, its archive of verdict blocks, and its own part of a snapshot. */
   VERDICT_LOG(Scope.STORED, 'V', 3),
+
+  /** The end of a partition's snapshot, which says where in its log each epoch was undeclared. */
+  DECLARED_EPOCHS(Scope.STORED, 'd', 1),
 
   /**
    * The control log's commands and snapshot, and what hubs and its leader say to each other.
@@ -70,8 +75,8 @@ public enum Format {
    */
   CHECKPOINT(Scope.STORED, 'C', 11, 13),
 
-  /** The residuals that a hub logs. Version 3 adds the late events. */
-  HUB_CHECKPOINT(Scope.STORED, 'H', 1, 3),
+  /** The residuals that a hub logs. Version 3 adds the late events, and 4 which are exact. */
+  HUB_CHECKPOINT(Scope.STORED, 'H', 1, 4),
 
   /** How far a node had read its topic, which the verdict log keeps as the node's checkpoint. */
   BOOKMARK(Scope.STORED, 'M', 1),
@@ -82,9 +87,10 @@ public enum Format {
    * The rows of a node's state store, and the commits that change them. From version 3, a row may
    * have matches that its cursor does not cover yet. Version 4 says how late a trigger came, and
    * version 5 adds other nodes' late events. In version 6 an obligation may have only a prefix of
-   * its key, and a group fewer than eight shares.
+   * its key, and a group fewer than eight shares. Version 7 says whether a late event's time is
+   * exact.
    */
-  STATE_STORE(Scope.STORED, 'Q', 1, 6),
+  STATE_STORE(Scope.STORED, 'Q', 1, 7),
 
   /** The frames and datagrams of a connection between two processes. */
   LINK(Scope.BETWEEN_PROCESSES, 'L', 4),
@@ -93,7 +99,7 @@ public enum Format {
   REPLICATION(Scope.BETWEEN_PROCESSES, 'P', 7),
 
   /** What monitors say in their sessions. */
-  MONITOR_FRAMES(Scope.BETWEEN_PROCESSES, 'F', 7),
+  MONITOR_FRAMES(Scope.BETWEEN_PROCESSES, 'F', 8),
 
   /** The binary body of {@code POST /v1/batches}. */
   BATCH_REQUEST(Scope.EXTERNAL, 'B', 1),

@@ -34,6 +34,7 @@ class FormatTest {
           "monitor-frames.4",
           "monitor-frames.5",
           "monitor-frames.6",
+          "monitor-frames.7",
           "replication.4",
           "replication.5",
           "replication.6");

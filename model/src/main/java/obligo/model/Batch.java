@@ -93,7 +93,8 @@ public record Batch(
                     epoch - marks.delays.get(i).most,
                     epoch,
                     events.get(i).type() < 0 ? null : events.get(i),
- events.get(i).type() >= 0 && marks.delays.get(i).least == marks.delays.get(i).most))
+                    events.get(i).type() >= 0
+                        && marks.delays.get(i).least == marks.delays.get(i).most))
         .toList();
   }
 

@@ -119,7 +119,10 @@ public record EpochOffset(long firstEpoch, boolean hasPast) {
 
     private DelayedEvent renumbered(DelayedEvent late) {
       return new DelayedEvent(
-          offset.internal(late.earliest()), offset.internal(late.saved()), late.event(), late.isExact());
+          offset.internal(late.earliest()),
+          offset.internal(late.saved()),
+          late.event(),
+          late.isExact());
     }
 
     @Override

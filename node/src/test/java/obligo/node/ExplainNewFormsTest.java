@@ -100,8 +100,8 @@ class ExplainNewFormsTest {
   void aSearchGoesByTheConditionsOfTriggersAndDoesNotGuessAtACutText() {
     assertThat(urgentOf(1)).isEmpty();
     assertThat(urgentOf(2)).containsExactly(new Findings.Instance("urgent", null, null));
-    assertThat(urgentOf(3)).containsExactly(Findings.Instance.perhapsNone("urgent"));
-    assertThat(urgentOf(4)).containsExactly(Findings.Instance.perhapsNone("urgent"));
+    assertThat(urgentOf(3)).containsExactly(new Findings.Instance("urgent", null, null));
+    assertThat(urgentOf(4)).isEmpty();
     assertThat(explain("urgent", 2).outcome()).isEqualTo("open");
     assertThat(cluster.get("c", path("urgent", 3)).statusCode()).isEqualTo(404);
   }

@@ -15,14 +15,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A sale comes late, after one of its rules was removed and the other was made milder. */
+/**
+ * A sale comes late, after one of its rules was removed and the other was made milder, and a third
+ * was added.
+ */
 @Timeout(120)
 class LateAfterAChangeTest {
   private static final String EVENTS = "event sale(n: int) ";
+  private static final String ENDLESS =
+      " rule endless on s: sale at a expect eventually sale(n == 1) at a";
   private static final String FIRST =
       EVENTS
-          + "rule gone on s: sale at a expect s.n < 10 rule limit on s: sale at a expect s.n < 20";
-  private static final String SECOND = EVENTS + "rule limit on s: sale at a expect s.n < 900";
+          + "rule gone on s: sale at a expect s.n < 10 rule limit on s: sale at a expect s.n < 20"
+          + ENDLESS;
+  private static final String SECOND =
+      EVENTS
+          + "rule limit on s: sale at a expect s.n < 900 rule added on s: sale at a expect s.n < 5"
+          + ENDLESS;
   private static final String SOURCES =
       "{'sources': [{'from': 'http', 'at': 'a', 'time': '/ts', 'lateness': '100ms', 'retry': '500ms', 'writers': ['w']}]}";
 
@@ -58,7 +67,9 @@ class LateAfterAChangeTest {
       assertThat(cluster.get("c", "/v1/counts").body()).contains("gone");
       assertThat(cluster.get("c", "/v1/failures?by=log&rule=gone").body())
           .contains("as it was then");
-      assertThat(cluster.get("c", "/v1/instances?key=500").body()).contains("gone", "limit");
+      assertThat(cluster.get("c", "/v1/instances?key=500").body())
+          .contains("gone", "limit", "{\"rule\":\"endless\",\"verdict\":null")
+          .doesNotContain("added");
       long epoch = verdicts(cluster, "?rule=gone").getFirst().get("epoch").integer();
       String explain = "/v1/explain?node=a&index=0&rule=%s&epoch=%d";
       for (String rule : List.of("gone", "limit")) {

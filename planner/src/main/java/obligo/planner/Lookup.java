@@ -68,7 +68,8 @@ public record Lookup(
 
   Lookup telling(Need least) {
     Need more = need.compareTo(least) < 0 ? least : need;
-    return new Lookup(slot, name, query, keyParts, parameters, place, first, last, more, isDueAtEnd);
+    return new Lookup(
+        slot, name, query, keyParts, parameters, place, first, last, more, isDueAtEnd);
   }
 
   Reasons.Subject subject(String remark) {

@@ -33,6 +33,15 @@ public interface LogPartition {
   /** The first epoch of an owner whose instances this replica lacks. Empty while it is down. */
   OptionalLong nextEpochOf(int owner);
 
+  /**
+   * Which of an event's instances are open, by the monitors' number of its epoch. The verdicts of
+   * its other declared instances can be read when this returns. It may wait for some seconds.
+   */
+  OpenRules openRules(int node, long epoch, int index);
+
+  /** Whether it is known to have dropped and lost no verdict of that epoch, numbered likewise. */
+  boolean keepsAllOf(int owner, long epoch);
+
   /** If this replica lacks a file of its archive: which, and what an operator can do. */
   Optional<String> whyTorn();
 

@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -26,8 +27,10 @@ import obligo.verdicts.Message.Envelope;
 import obligo.verdicts.pending.PendingInstances;
 import obligo.verdicts.shelf.Cabinet;
 import obligo.verdicts.shelf.HeapShelfFiles;
+import obligo.verdicts.shelf.InstanceList;
 import obligo.verdicts.shelf.ShelfFile;
 import obligo.verdicts.shelf.ShelfFiles;
+import obligo.verdicts.shelf.ShelfKey;
 import obligo.verdicts.shelf.ShelfManifest;
 import obligo.verdicts.shelf.ShelfSizes;
 import obligo.verdicts.triggers.RuleSetHash;
@@ -117,6 +120,17 @@ public final class VerdictStateMachine {
   /** Gives each owner that has had a lease, with the first epoch that it has not declared. */
   public void forEachNextEpoch(ObjLongConsumer<Integer> action) {
     ownerStates.forEach((owner, state) -> action.accept(owner, state.pending().next()));
+  }
+
+  /** An owner's pending set, if it has had a lease. It must be left as it is. */
+  public Optional<PendingInstances> pendingOf(int owner) {
+    return Optional.ofNullable(ownerStates.get(owner)).map(OwnerState::pending);
+  }
+
+  /** Some of an owner's shelved instances from a key on, with none left out between. */
+  public InstanceList shelvedFrom(int owner, ShelfKey from) {
+    OwnerState state = ownerStates.get(owner);
+    return state == null ? new InstanceList() : state.shelf().page(from);
   }
 
   /** The cut of its last accepted loss, or 0. */

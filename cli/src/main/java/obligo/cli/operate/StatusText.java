@@ -247,7 +247,10 @@ record StatusText(ClusterStatus status, boolean all) {
         .limit(node.waiting().size() - hidden)
         .map(rule -> rule.getKey() + " " + rule.getValue())
         .collect(
-            joining(", ", (node.waitingAtLeast() ? "at least " : "") + waiting(node) + " (", hidden == 0 ? ")" : ", and " + hidden + " more)"));
+            joining(
+                ", ",
+                (node.waitingAtLeast() ? "at least " : "") + waiting(node) + " (",
+                hidden == 0 ? ")" : ", and " + hidden + " more)"));
   }
 
   private static long waiting(Node node) {

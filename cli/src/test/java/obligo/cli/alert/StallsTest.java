@@ -109,7 +109,8 @@ class StallsTest {
             Map.of(),
             List.of());
     var node =
-        new Overview.Node("a", "east", "a", false, false, 0L, 0L, 0, 0L, 0, 0, false, Map.of(), source);
+        new Overview.Node(
+            "a", "east", "a", false, false, 0L, 0L, 0, 0L, 0, 0, false, Map.of(), source);
     var watcher = new Stalls(50);
     assertThat(watcher.look(overview(0, node), 0)).isEmpty();
     assertThat(watcher.look(overview(0, node), 1))
@@ -124,7 +125,20 @@ class StallsTest {
   private static Overview overview(long epochs, long aheadEpochs) {
     var node =
         new Overview.Node(
-            "a", "east", "a", false, false, 0L, epochs, aheadEpochs, 0L, 0, 0, false, Map.of(), null);
+            "a",
+            "east",
+            "a",
+            false,
+            false,
+            0L,
+            epochs,
+            aheadEpochs,
+            0L,
+            0,
+            0,
+            false,
+            Map.of(),
+            null);
     return overview(epochs, node);
   }
 

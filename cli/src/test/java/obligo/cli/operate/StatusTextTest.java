@@ -27,7 +27,18 @@ class StatusTextTest {
                 new Member("s0", "m2", "", false, Map.of())),
             List.of(
                 new Node(
-                    "r0", "r0", new Position(18, 0), false, false, 17L, 50L, 0L, 0, Map.of(), false, null),
+                    "r0",
+                    "r0",
+                    new Position(18, 0),
+                    false,
+                    false,
+                    17L,
+                    50L,
+                    0L,
+                    0,
+                    Map.of(),
+                    false,
+                    null),
                 new Node("s0", null, null, false, false, null, null, null, 0, waiting, true, null)),
             List.of(new Partition(0, null, null, null, null)),
             List.of(new ClusterStatus.CostlyRule("hot", "r0", 30)),
@@ -126,7 +137,8 @@ class StatusTextTest {
   }
 
   private static Node node(String name, boolean silent) {
-    return new Node(name, name, new Position(18, 0), false, silent, 17L, 0L, 0L, 0, Map.of(), false, null);
+    return new Node(
+        name, name, new Position(18, 0), false, silent, 17L, 0L, 0L, 0, Map.of(), false, null);
   }
 
   private static String textOf(Node... nodes) {

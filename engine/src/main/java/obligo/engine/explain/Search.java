@@ -34,11 +34,27 @@ public final class Search {
 
   private static final int BYTES_OF_A_MEMBER = 64;
 
-  /** An event, and where it is in its node's journal. */
-  public record Hit(long epoch, int index, Map<String, Object> event, int delay) {
-    /** Only a journal says by how many epochs an event came late. */
+  /** An event, where it is in its node's journal, and by how many epochs it came late. */
+  public record Hit(
+      long epoch, int index, Map<String, Object> event, long leastDelay, long mostDelay) {
+    /** Only a journal says whether an event came late. */
     public Hit(long epoch, int index, Map<String, Object> event) {
-      this(epoch, index, event, 0);
+      this(epoch, index, event, 0, -1);
+    }
+
+    static Hit of(Batch saved, long epoch, int index, Map<String, Object> event) {
+      Batch.Delay delay =
+          index < saved.lateEvents() ? saved.marks().delays().get(index) : new Batch.Delay(0, 0);
+      return new Hit(epoch, index, event, delay.least(), delay.most());
+    }
+
+    public boolean hasItsTime() {
+      return mostDelay >= 0;
+    }
+
+    /** As {@link LateTriggers#delayOf}. */
+    public int delay() {
+      return LateTriggers.exactly(leastDelay, mostDelay);
     }
 
     /** About how much memory it takes. */
@@ -160,11 +176,7 @@ public final class Search {
         -1,
         event.type() >= 0 && event.type() < known.schema().types().size()
             ? List.of(
-                new Hit(
-                    epoch,
-                    index,
-                    new EventJson(known).members(event),
-                    LateTriggers.delayOf(journal.read(epoch), index)))
+                Hit.of(journal.read(epoch), epoch, index, new EventJson(known).members(event)))
             : List.of());
   }
 
@@ -192,7 +204,7 @@ public final class Search {
             return new Result(journal.first(), epoch, hits);
           }
           Map<String, Object> members = json.members(EvidenceTexts.cut(events.get(index)));
-          hits.add(new Hit(epoch, index, members, LateTriggers.delayOf(saved, index)));
+          hits.add(Hit.of(saved, epoch, index, members));
           bytes += hits.getLast().bytes();
         }
       }

@@ -141,14 +141,18 @@ public final class LateMatches implements Doubts {
     long last = Epochs.plus(epoch, boundary.last());
     for (Map.Entry<Integer, DelayedEvents> sealed : gossip.known().entrySet()) {
       int node = sealed.getKey();
-      Event itself = node == self && epoch < saved && boundary.excludesTheTrigger() ? trigger : null;
+      Event itself =
+          node == self && epoch < saved && boundary.excludesTheTrigger() ? trigger : null;
       for (boolean isSealed : List.of(true, false)) {
         DelayedEvents events = isSealed ? sealed.getValue() : gossip.unsealedOf(node);
         if (events.lastSaved() >= first
             && mayInclude(boundary.atom().place(), node, trigger)
             && indexOf(new Listed(node, isSealed), events)
                 .hasAnyAcross(
-                    first, last, new Matcher(boundary.atom(), trigger), resting,
+                    first,
+                    last,
+                    new Matcher(boundary.atom(), trigger),
+                    resting,
                     allButOne(epoch, saved, itself)
                         .and(late -> !isSealed || !isMoved(boundary, node, late, resting)))) {
           return true;
@@ -159,7 +163,8 @@ public final class LateMatches implements Doubts {
   }
 
   private static boolean isMoved(Boundary boundary, int node, DelayedEvent late, Basis basis) {
-    return !basis.moved().isEmpty() && basis.moved().contains(new Moved(boundary.atom(), node, late));
+    return !basis.moved().isEmpty()
+        && basis.moved().contains(new Moved(boundary.atom(), node, late));
   }
 
   /** One event is known not to match. Another that is equal to it still may. */

@@ -36,9 +36,12 @@ public final class LateTriggers {
   /** By how many epochs an event happened before it was saved, or 0 if that is not known. */
   public static int delayOf(Batch epoch, int index) {
     Batch.Delay delay = index < epoch.lateEvents() ? epoch.marks().delays().get(index) : null;
-    return delay != null && delay.least() == delay.most() && delay.most() < LONGEST_DELAY
-        ? (int) delay.most()
-        : 0;
+    return delay == null ? 0 : exactly(delay.least(), delay.most());
+  }
+
+  /** The same for a range of delays. */
+  public static int exactly(long least, long most) {
+    return least == most && most < LONGEST_DELAY ? (int) most : 0;
   }
 
   /** How many of so many instances may be in a slice that begins with this event. */
@@ -75,7 +78,11 @@ public final class LateTriggers {
             pending.retract(instances, entry, slot);
           } else {
             pending.decide(
-              instances, entry, slot, FormerRules.verdictOf(then), former.evidenceOf(then, index));
+                instances,
+                entry,
+                slot,
+                FormerRules.verdictOf(then),
+                former.evidenceOf(then, index));
           }
           continue;
         }

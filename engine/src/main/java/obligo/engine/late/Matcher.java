@@ -91,7 +91,8 @@ final class Matcher {
         : new Value.Constant(field.type(), literal);
   }
 
-  private record Known(Event event, @Nullable Event trigger, long epochsAfter) implements Conditions.Facts {
+  private record Known(Event event, @Nullable Event trigger, long epochsAfter)
+      implements Conditions.Facts {
     @Override
     public Reading read(Value leaf) {
       return switch (leaf) {

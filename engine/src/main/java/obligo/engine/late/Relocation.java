@@ -104,7 +104,9 @@ public final class Relocation {
         (node, late) -> {
           Event event = Objects.requireNonNull(late.event());
           Truth leaves =
-              late.saved() < first || late.saved() > last ? Truth.FALSE : matcher.matches(event, late.saved() - anchor);
+              late.saved() < first || late.saved() > last
+                  ? Truth.FALSE
+                  : matcher.matches(event, late.saved() - anchor);
           Truth joins =
               late.earliest() < first || late.earliest() > last
                   ? Truth.FALSE

@@ -92,7 +92,12 @@ public final class Waits {
         .intStream()
         .sorted()
         .mapToObj(
-            node -> new Wait(node, tallyOf(node).through, new TreeMap<>(tallyOf(node).instances), withUncounted.contains(node)))
+            node ->
+                new Wait(
+                    node,
+                    tallyOf(node).through,
+                    new TreeMap<>(tallyOf(node).instances),
+                    withUncounted.contains(node)))
         .toList();
   }
 }

@@ -262,7 +262,8 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica, S
                     new ProcessReport.Wait(
                         cluster.nameOf(wait.node()),
                         cluster.offset().external(wait.answeredThrough()),
-                        wait.instances(), wait.isAtLeast()))
+                        wait.instances(),
+                        wait.isAtLeast()))
             .toList(),
         monitor.costly(),
         knownFields(),

@@ -92,7 +92,9 @@ final class Metrics {
     UNSEALED("obligo_source_unsealed_events", "Saved events whose epochs are still open."),
     SILENT("obligo_source_silent_writers", "Writers or partitions that the source waits for."),
     OPEN("obligo_open_instances", "Instances without a verdict."),
-    WAITING("obligo_waiting_instances", "Instances that wait for a node that is behind. Of stored ones, only about a thousand are counted."),
+    WAITING(
+        "obligo_waiting_instances",
+        "Instances that wait for a node that is behind. Of stored ones, only about a thousand are counted."),
     COSTLY("obligo_costly_instances", "Instances that are late because of what their rule costs."),
     COSTLY_RULES("obligo_costly_rules", "Rules that are late because of what they cost."),
     SPOILED(

@@ -4,16 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import obligo.engine.durable.owner.StoredSearch;
 import obligo.engine.explain.JournalAnswer.Span;
 import obligo.engine.explain.JournalQuery;
@@ -23,8 +19,6 @@ import obligo.engine.explain.Search;
 import obligo.formats.EventJson;
 import obligo.formats.Json;
 import obligo.formats.Vocabulary;
-import obligo.language.Rule;
-import obligo.language.Rulebook;
 import obligo.model.EpochTimes;
 import obligo.model.Epochs;
 import obligo.model.Event;
@@ -37,16 +31,17 @@ import obligo.node.host.JournalReplica;
 import obligo.node.host.LogGrowth;
 import obligo.node.host.NodeSource;
 import obligo.node.host.PartitionReplica;
+import obligo.node.inquiry.EventInstances;
 import obligo.node.inquiry.EvidenceSearch;
 import obligo.node.inquiry.FailureSearch;
 import obligo.node.inquiry.Findings;
 import obligo.node.inquiry.Inquiry;
 import obligo.node.inquiry.LateSearch;
-import obligo.node.inquiry.LogSearch;
 import obligo.node.report.ReportJson;
 import obligo.state.StateStore;
 import obligo.state.StoreClosed;
 import obligo.storage.LogPartition;
+import obligo.storage.OpenRules;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -273,34 +268,9 @@ final class Records {
 
   private Findings.Event instancesOf(int node, Search.Hit hit, LogPartition log) {
     Event event = new EventJson(vocabulary()).of(hit.event());
-    long epoch = Math.max(0, cluster.offset().internal(hit.epoch()));
-    List<String> names = log.rulebook().inForceAt(epoch).ruleNames();
-    Map<Integer, Rule> triggered = new TreeMap<>();
-    // A late event also has the instances of the rules that were in force when it happened.
-    for (long at : LongStream.of(epoch, Math.max(0, epoch - hit.delay())).distinct().toArray()) {
-      Rulebook.Version version = log.rulebook().inForceAt(at);
-      List<Rule> rules = version.ruleSet().rules();
-      IntStream.range(0, rules.size())
-          .filter(rule -> version.starts().of(rule) <= at)
-          .mapToObj(rules::get)
-          .filter(rule -> Search.hitTriggers(event, node, rule))
-          .forEach(rule -> triggered.put(names.indexOf(rule.name()), rule));
-    }
-    List<Findings.Instance> instances =
-        read(
-            mayGoOn -> {
-              var search = new LogSearch(log, node, hit.epoch(), hit.index(), mayGoOn);
-              Map<Integer, LogSearch.Entry> logged = search.find(triggered.keySet());
-              return triggered.entrySet().stream()
-                  .map(
-                      it ->
-                          !logged.containsKey(it.getKey())
-                                  && Search.needsWholeTexts(event, it.getValue())
-                              ? Findings.Instance.perhapsNone(it.getValue().name())
-                              : Findings.Instance.of(
-                                  it.getValue().name(), logged.get(it.getKey()), search))
-                  .toList();
-            });
+    var ofEvent = new EventInstances(log, cluster.offset(), node, hit, event);
+    OpenRules open = ofEvent.open();
+    List<Findings.Instance> instances = read(mayGoOn -> ofEvent.find(open, mayGoOn));
     return new Findings.Event(
         cluster.nameOf(node),
         hit.epoch(),

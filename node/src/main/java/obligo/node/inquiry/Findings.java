@@ -40,26 +40,29 @@ public record Findings(String key, List<Event> events, List<String> notes) {
       instances.stream()
           .filter(each -> each.verdict != null && !each.verdict.equals(UNKNOWN))
           .forEach(each -> open.remove(each.rule));
-      return knowing(open.stream().map(rule -> new Instance(rule, null, null)).toList());
+      return knowing(open.stream().map(Instance::open).toList());
     }
   }
 
   /** The verdict is null if the log has none, and "unknown" if it may have had one. */
   public record Instance(String rule, @Nullable String verdict, @Nullable String reason) {
-    /** What a finished search has learnt of one rule's instance. */
-    public static Instance of(String rule, LogSearch.@Nullable Entry logged, LogSearch search) {
-      if (logged != null) {
-        Evidence evidence = logged.evidence();
-        return new Instance(
-            rule, VerdictJson.word(logged.verdict()), evidence == null ? null : evidence.reason());
-      }
-      String doubt = search.doubt();
-      return new Instance(rule, doubt == null ? null : UNKNOWN, doubt);
+    static Instance of(String rule, LogSearch.Entry logged) {
+      Evidence evidence = logged.evidence();
+      return new Instance(
+          rule, VerdictJson.word(logged.verdict()), evidence == null ? null : evidence.reason());
+    }
+
+    static Instance open(String rule) {
+      return new Instance(rule, null, null);
     }
 
     /** For a rule that the event may not trigger. */
-    public static Instance perhapsNone(String rule) {
-      return new Instance(rule, UNKNOWN, "its trigger tests a text that is cut here; try explain");
+    static Instance perhapsNone(String rule) {
+      return unknown(rule, "its trigger tests a text that is cut here; try explain");
+    }
+
+    static Instance unknown(String rule, String why) {
+      return new Instance(rule, UNKNOWN, why);
     }
   }
 }

@@ -25,6 +25,7 @@ public final class LogSearch {
   private final long epoch;
   private final int index;
   private final BooleanSupplier mayGoOn;
+  private boolean hasAllFailures;
   private boolean hasFinished;
 
   /** The node and the index are as a {@link VerdictSink} has them. */
@@ -50,19 +51,19 @@ public final class LogSearch {
             },
             () -> found.size() < rules.size() && mayGoOn.getAsBoolean());
     List<Long> key = List.of(VerdictProbe.keyOfInstance(node, epoch, index));
+    hasAllFailures = scan.forward(new VerdictProbe(VerdictProbe.UNMET, epoch, epoch, List.of(key)));
     hasFinished =
-        scan.forward(new VerdictProbe(VerdictProbe.UNMET, epoch, epoch, List.of(key)))
-            && scan.forward(new VerdictProbe(Set.of(Verdict.MET), epoch, epoch));
+        hasAllFailures && scan.forward(new VerdictProbe(Set.of(Verdict.MET), epoch, epoch));
     return found;
   }
 
-  /** Why a verdict that it has not found may have been logged all the same, or null. */
-  @Nullable String doubt() {
-    if (!hasFinished) {
-      return "the search of the log ran out of time; try again, or explain";
-    }
-    return log.first() > 0 || log.lossCut() > 0
-        ? "it is open, or the log no longer keeps its verdict; try explain"
-        : null;
+  /** Whether it has read all that may hold a broken or undecided verdict of the event. */
+  boolean hasAllFailures() {
+    return hasAllFailures;
+  }
+
+  /** The same for the met ones too. */
+  boolean hasFinished() {
+    return hasFinished;
   }
 }

@@ -100,5 +100,9 @@ public record ProcessReport(
   }
 
   /** Instances that wait for a node, by rule. */
-  public record Wait(String node, long answeredThrough, Map<String, Long> instances, @JsonSetter(nulls = Nulls.AS_EMPTY) boolean atLeast) {}
+  public record Wait(
+      String node,
+      long answeredThrough,
+      Map<String, Long> instances,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) boolean atLeast) {}
 }

@@ -132,7 +132,8 @@ final class Authority {
     var list =
         new X509v2CRLBuilder(NAME, dated)
             .setNextUpdate(Date.from(now.plus(LIFE)))
-            .addExtension(Extension.cRLNumber, false, new CRLNumber(BigInteger.valueOf(revoked.size())))
+            .addExtension(
+                Extension.cRLNumber, false, new CRLNumber(BigInteger.valueOf(revoked.size())))
             .addExtension(
                 Extension.authorityKeyIdentifier,
                 false,
@@ -174,7 +175,8 @@ final class Authority {
             keys.getPrivate(),
             draft(NAME, keys.getPublic(), new BigInteger(63, RANDOM))
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign))
+                .addExtension(
+                    Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign))
                 .addExtension(
                     Extension.subjectKeyIdentifier,
                     false,

@@ -25,7 +25,9 @@ record RevocationList(Secrets secrets) {
         file, (DurableFiles.exists(file) ? SecretFiles.read(file) : "") + certificates);
   }
 
-  /** Writes a list for each authority that is trusted, or removes the file if one cannot have any. */
+  /**
+   * Writes a list for each authority that is trusted, or removes the file if one cannot have any.
+   */
   void publish() throws IOException {
     Trust trust = secrets.trust();
     List<X509Certificate> issued =
@@ -48,7 +50,9 @@ record RevocationList(Secrets secrets) {
     DurableFiles.replaceSecret(secrets.revocationList(), lists.toString());
   }
 
-  /** A rotation deletes the old key early, after which only that authority's last list can serve. */
+  /**
+   * A rotation deletes the old key early, after which only that authority's last list can serve.
+   */
   private Optional<String> listOf(X509Certificate authority, List<X509Certificate> revoked)
       throws IOException {
     for (Path key : List.of(secrets.authorityKey(), secrets.nextAuthorityKey())) {

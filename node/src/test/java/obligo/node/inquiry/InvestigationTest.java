@@ -70,7 +70,7 @@ class InvestigationTest {
   }
 
   private static Optional<Search.Result> saved(int delay) {
-    var hit = new Search.Hit(SAVED, 0, Map.of("type", "sale", "n", 500L), delay);
+    var hit = new Search.Hit(SAVED, 0, Map.of("type", "sale", "n", 500L), delay, delay);
     return Optional.of(new Search.Result(0, -1, List.of(hit), false));
   }
 

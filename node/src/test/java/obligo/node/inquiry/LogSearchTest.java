@@ -8,12 +8,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import obligo.engine.explain.Search;
 import obligo.formats.EvidenceTexts;
 import obligo.formats.VerdictBlock;
 import obligo.formats.Vocabulary;
-import obligo.golden.KnownBug;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.language.Rules;
@@ -24,6 +25,7 @@ import obligo.model.Topology;
 import obligo.model.Verdict;
 import obligo.node.Await;
 import obligo.storage.LogPartition;
+import obligo.storage.OpenRules;
 import obligo.storage.VerdictProbe;
 import obligo.storage.disk.Archive;
 import obligo.storage.disk.ReplicaFolder;
@@ -54,6 +56,7 @@ class LogSearchTest implements Archive.Repairs {
 
   @AutoClose private Archive archive;
   private LogPartition log;
+  private OpenRules open = new OpenRules(OpenRules.Declared.ALL, Set.of());
   private int reads;
   private long loggedLateFrom = Long.MAX_VALUE;
 
@@ -124,6 +127,7 @@ class LogSearchTest implements Archive.Repairs {
 
   @Test
   void onlyAFinishedSearchOfAWholeLogSaysThatAnInstanceHasNoVerdict() throws IOException {
+    open = OpenRules.UNKNOWN;
     assertThat(verdictOfLate(190, 0, () -> true)).isNull();
     assertThat(reads).isLessThan(8);
     assertThat(verdictOfLate(190, 0, () -> false)).as("out of time").isEqualTo("unknown");
@@ -132,14 +136,15 @@ class LogSearchTest implements Archive.Repairs {
   }
 
   @Test
-  @KnownBug(value = "U6", fails = "expected: null but")
   void anOpenInstanceIsKnownToBeOpenThoughTheLogHasDroppedOldVerdicts() throws IOException {
     archive.seal(10_000);
+    open = new OpenRules(OpenRules.Declared.ALL, Set.of(LATE));
     assertThat(verdictOfLate(190, 0, () -> true)).isNull();
+    open = new OpenRules(OpenRules.Declared.NONE, Set.of());
+    assertThat(verdictOfLate(EPOCHS, 0, () -> false)).isNull();
   }
 
   @Test
-  @KnownBug(value = "U6", fails = "expected: .met. but was: .unknown")
   void aMetVerdictIsFoundAfterFewReadsThoughManyChunksHaveItsEpoch() throws IOException {
     for (int index = 2; index <= 100; index++) {
       var block = new VerdictBlock.Builder();
@@ -147,7 +152,14 @@ class LogSearchTest implements Archive.Repairs {
       archive.seal(Long.MAX_VALUE);
       archive.append(block.build(), 1);
     }
+    awaitTheIndex();
     assertThat(verdictOfLate(1, 100, () -> reads < 20)).isEqualTo("met");
+
+    reads = 0;
+    archive.seal(10_000);
+    assertThat(verdictOfLate(1, 100, () -> reads < 20))
+        .as("it may have failed")
+        .isEqualTo("unknown");
   }
 
   @Test
@@ -226,8 +238,14 @@ class LogSearchTest implements Archive.Repairs {
   }
 
   private @Nullable String verdictOfLate(long epoch, int index, BooleanSupplier mayGoOn) {
-    var search = new LogSearch(log, 0, epoch, index, mayGoOn);
-    return Findings.Instance.of("late", search.find(Set.of(LATE)).get(LATE), search).verdict();
+    var hit = new Search.Hit(epoch, index, Map.of(), 0, 0);
+    Event trigger = Objects.requireNonNull(evidence(epoch).trigger());
+    return new EventInstances(log, EpochOffset.NONE, 0, hit, trigger)
+        .find(open, mayGoOn).stream()
+            .filter(it -> it.rule().equals("late"))
+            .findFirst()
+            .orElseThrow()
+            .verdict();
   }
 
   private static Evidence evidence(long epoch) {
@@ -245,6 +263,7 @@ class LogSearchTest implements Archive.Repairs {
                   case "first" -> held.first();
                   case "end" -> held.end();
                   case "lossCut" -> 0L;
+                  case "keepsAllOf" -> held.first() == 0;
                   case "rulebook" -> Rulebook.of(RULES);
                   case "nextRange" ->
                       held.nextRange((VerdictProbe) given[0], (long) given[1], (long) given[2]);

@@ -10,7 +10,8 @@ class LateStartTest {
   @Test
   void aVersionMayStartBehindANodeThatIsBeyondEveryGrant() {
     var node =
-        new ClusterStatus.Node("a", "a", null, false, false, 900L, 0L, 0L, 0, Map.of(), false, null);
+        new ClusterStatus.Node(
+            "a", "a", null, false, false, 900L, 0L, 0L, 0, Map.of(), false, null);
     var status =
         new ClusterStatus(
             false, List.of(), List.of(node), List.of(), List.of(), Map.of(), List.of(), List.of());

@@ -101,7 +101,8 @@ class RevocationListTest {
     trust.addCertStore(CertStore.getInstance("Collection", lists));
     String[] verdicts = new String[certificates.length];
     for (int at = 0; at < verdicts.length; at++) {
-      var path = CertificateFactory.getInstance("X.509").generateCertPath(List.of(certificates[at]));
+      var path =
+          CertificateFactory.getInstance("X.509").generateCertPath(List.of(certificates[at]));
       try {
         CertPathValidator.getInstance("PKIX").validate(path, trust);
         verdicts[at] = "good";

@@ -1,6 +1,7 @@
 package obligo.storage.partition;
 
 import java.io.IOException;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import obligo.formats.ByteRope;
@@ -8,7 +9,10 @@ import obligo.language.Rulebook;
 import obligo.model.EpochOffset;
 import obligo.model.VerdictSink;
 import obligo.verdicts.VerdictStateMachine;
+import obligo.verdicts.pending.PendingInstances;
+import obligo.verdicts.shelf.InstanceList;
 import obligo.verdicts.shelf.ShelfFiles;
+import obligo.verdicts.shelf.ShelfKey;
 import obligo.verdicts.shelf.ShelfManifest;
 
 /**
@@ -38,6 +42,16 @@ public interface Clerk {
 
   default void forEachNextEpoch(ObjLongConsumer<Integer> action) {}
 
+  /** As {@link VerdictStateMachine#pendingOf}. */
+  default Optional<PendingInstances> pendingOf(int owner) {
+    return Optional.empty();
+  }
+
+  /** As {@link VerdictStateMachine#shelvedFrom}. */
+  default InstanceList shelvedFrom(int owner, ShelfKey from) {
+    return new InstanceList();
+  }
+
   /** Tells {@code onRulebook} the state machine's rulebook after each change of state. */
   static Clerk of(
       VerdictStateMachine stateMachine, EpochOffset offset, Consumer<Rulebook> onRulebook) {
@@ -57,6 +71,16 @@ public interface Clerk {
       @Override
       public void forEachNextEpoch(ObjLongConsumer<Integer> action) {
         stateMachine.forEachNextEpoch(action);
+      }
+
+      @Override
+      public Optional<PendingInstances> pendingOf(int owner) {
+        return stateMachine.pendingOf(owner);
+      }
+
+      @Override
+      public InstanceList shelvedFrom(int owner, ShelfKey from) {
+        return stateMachine.shelvedFrom(owner, from);
       }
 
       @Override

@@ -3,6 +3,7 @@ package obligo.storage.partition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -20,6 +21,7 @@ import obligo.formats.VerdictBlock;
 import obligo.model.Evidence;
 import obligo.model.Verdict;
 import obligo.storage.LogPartition;
+import obligo.storage.OpenRules;
 import obligo.storage.Settings;
 import obligo.storage.StoredBlock;
 import obligo.storage.disk.Archive;
@@ -28,6 +30,9 @@ import obligo.storage.disk.Pieces;
 import obligo.storage.disk.ReplicaFolder;
 import obligo.storage.disk.Snapshot;
 import obligo.storage.raft.Machine;
+import obligo.verdicts.pending.PendingInstances;
+import obligo.verdicts.shelf.InstanceList;
+import obligo.verdicts.shelf.ShelfKey;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,6 +63,7 @@ final class PartitionMachine implements Machine {
   private final VerdictBlock.Builder block = new VerdictBlock.Builder();
   private final AtomicReference<@Nullable Cut> due = new AtomicReference<>();
   private final Map<Integer, Long> nextEpochs = new ConcurrentHashMap<>();
+  private final DeclaredEpochs declared = new DeclaredEpochs();
   private volatile long lossCut;
   private long snapshotIndex;
   private long commandBytes;
@@ -92,6 +98,7 @@ final class PartitionMachine implements Machine {
       Format.VERDICT_LOG.readHeader(in);
       output = new OutputChecksum(in);
       clerk.load(in.readRope());
+      declared.load(in);
       publishProgress();
     }
     this.archive = new Archive(disk, snapshot.catalog(), settings.filesInList(), repairs);
@@ -126,6 +133,41 @@ final class PartitionMachine implements Machine {
     return nextEpochs.getOrDefault(owner, 0L);
   }
 
+  /** As {@link LogPartition#openRules}. An instance goes only from the pending set to the shelf. */
+  OpenRules openRules(int node, long epoch, int index) {
+    Set<Integer> rules = new HashSet<>();
+    OpenRules.Declared part = openInThePendingSet(node, epoch, index, rules);
+    for (ShelfKey from = ShelfKey.firstOf(epoch); from.epoch() == epoch; ) {
+      InstanceList page = shelvedFrom(node, from);
+      for (int at = 0; at < page.size(); at++) {
+        if (page.epoch(at) == epoch && page.index(at) == index) {
+          rules.add(page.rule(at));
+        }
+      }
+      from = page.size() == 0 ? ShelfKey.firstOf(epoch + 1) : page.key(page.size() - 1).next();
+    }
+    return new OpenRules(part, rules);
+  }
+
+  private synchronized OpenRules.Declared openInThePendingSet(
+      int node, long epoch, int index, Set<Integer> rules) {
+    PendingInstances pending = clerk.pendingOf(node).orElse(null);
+    if (pending == null || epoch >= pending.next()) {
+      return OpenRules.Declared.NONE;
+    }
+    pending.forEachOpenRule(epoch, index, rules::add);
+    return pending.hasDeclaredAll(epoch) ? OpenRules.Declared.ALL : OpenRules.Declared.SOME;
+  }
+
+  private synchronized InstanceList shelvedFrom(int node, ShelfKey from) {
+    return clerk.shelvedFrom(node, from);
+  }
+
+  /** As {@link LogPartition#keepsAllOf}, but for accepted losses. */
+  synchronized boolean keepsAllOf(int owner, long epoch) {
+    return declared.areAllFrom(archive.first(), owner, epoch);
+  }
+
   long lossCut() {
     return lossCut;
   }
@@ -154,7 +196,7 @@ final class PartitionMachine implements Machine {
   }
 
   @Override
-  public List<byte[]> apply(Pieces.Command command) throws IOException {
+  public synchronized List<byte[]> apply(Pieces.Command command) throws IOException {
     ByteReader in = new ByteReader(command.bytes());
     Format.VERDICT_LOG.readHeader(in);
     leader = in.readInt();
@@ -219,6 +261,7 @@ final class PartitionMachine implements Machine {
         // A few bytes of the log can shelve millions, and only a snapshot frees outlived files.
         || shelfFiles.writtenBytes() - shelfBytesAtTheCut >= SEGMENTS_IN_A_CHUNK * segment) {
       TermIndex last = TermIndex.valueOf(span.term(), span.last());
+      declared.mark(archive.first(), archive.end(), nextEpochs);
       Snapshot snapshot =
           new Snapshot(
               last,
@@ -237,7 +280,7 @@ final class PartitionMachine implements Machine {
     ByteWriter out = new ByteWriter();
     Format.VERDICT_LOG.writeHeader(out);
     output.write(out);
-    return ByteRope.of(out.toByteArray()).addWithLength(clerk.save());
+    return ByteRope.of(out.toByteArray()).addWithLength(clerk.save()).add(declared.toBytes());
   }
 
   @Override

@@ -1,12 +1,14 @@
 package obligo.storage.partition;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import obligo.formats.CursorRefused;
@@ -14,6 +16,7 @@ import obligo.formats.LogPosition;
 import obligo.language.Rulebook;
 import obligo.storage.LogPartition;
 import obligo.storage.LogRange;
+import obligo.storage.OpenRules;
 import obligo.storage.ReplicaStatus;
 import obligo.storage.Settings;
 import obligo.storage.StoredBlock;
@@ -104,6 +107,26 @@ public final class ReplicatedPartition implements LogPartition, Machine.Factory 
   public OptionalLong nextEpochOf(int owner) {
     PartitionMachine running = machine;
     return running == null ? OptionalLong.empty() : OptionalLong.of(running.nextEpochOf(owner));
+  }
+
+  @Override
+  public OpenRules openRules(int node, long epoch, int index) {
+    try {
+      PartitionMachine current = serving();
+      OpenRules open = current.openRules(node, epoch, index);
+      long deadlineNanos = CONFIRMED_WITHIN.toNanos() + System.nanoTime();
+      whenConfirmed(current.archive().end(), deadlineNanos).join();
+      return current.equals(machine) ? open : OpenRules.UNKNOWN;
+    } catch (IOException | UncheckedIOException | CompletionException unableToServe) {
+      // The search of the log then says what it can, or meets the same trouble and reports it.
+      return OpenRules.UNKNOWN;
+    }
+  }
+
+  @Override
+  public boolean keepsAllOf(int owner, long epoch) {
+    PartitionMachine running = machine;
+    return running != null && lossCut() == 0 && running.keepsAllOf(owner, epoch);
   }
 
   @Override

@@ -159,7 +159,7 @@ class GoldenJournalTest {
     GOLDEN.pin("snapshot-with-late-events", snapshot.state().toByteArray());
     assertThat(replay(snapshot).first()).isEqualTo(41);
     assertThat(replay(snapshot).delayed().savedAfter(-1))
-        .containsExactly(new DelayedEvent(-5, 0, EVENT));
+        .containsExactly(new DelayedEvent(-5, 0, EVENT, /* isExact= */ true));
   }
 
   @Test

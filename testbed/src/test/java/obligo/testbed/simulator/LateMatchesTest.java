@@ -179,8 +179,10 @@ class LateMatchesTest {
       })
   void aVerdictStandsIfTheLateEventsOwnEpochCouldOnlyConfirmIt(
       String formula, int own, int saved, Verdict ofARange, Verdict ofAnExactTime) {
-    assertThat(ofThreeCaptures(formula, saved, new Batch.Delay(0, saved - own))).containsExactly(ofARange);
-    assertThat(ofThreeCaptures(formula, saved, new Batch.Delay(saved - own, saved - own))).containsExactly(ofAnExactTime);
+    assertThat(ofThreeCaptures(formula, saved, new Batch.Delay(0, saved - own)))
+        .containsExactly(ofARange);
+    assertThat(ofThreeCaptures(formula, saved, new Batch.Delay(saved - own, saved - own)))
+        .containsExactly(ofAnExactTime);
   }
 
   private static List<Verdict> ofThreeCaptures(String formula, int saved, Batch.Delay delay) {
@@ -279,7 +281,9 @@ class LateMatchesTest {
       }
       nodes.seal(A, events(AUTH, 1, 2));
       nodes.idle(30);
-      assertThat(nodes.verdicts).as(start).containsExactly(start.endsWith("not") ? Verdict.BROKEN : MET);
+      assertThat(nodes.verdicts)
+          .as(start)
+          .containsExactly(start.endsWith("not") ? Verdict.BROKEN : MET);
     }
   }
 

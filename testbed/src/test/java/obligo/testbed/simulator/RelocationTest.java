@@ -65,7 +65,9 @@ class RelocationTest {
   @CsvSource({"b", "all"})
   void aCaptureFromBeforeItsSaleHidesNoOther(String place) {
     var nodes =
-        cluster("rule r on x: auth at a expect eventually[0,40] capture(id == x.id) at " + place, NEVER);
+        cluster(
+            "rule r on x: auth at a expect eventually[0,40] capture(id == x.id) at " + place,
+            NEVER);
     nodes.idle(20);
     nodes.seal(A, events(AUTH, 1, 4));
     var captures = new ArrayList<>(events(CAPTURE, 1, 4));
@@ -88,13 +90,15 @@ class RelocationTest {
       List<List<DelayedEvent>> saved = eventsByNode(random);
       boolean stores = seed % 2 == 1;
       Map<String, String> got =
-          verdicts(cluster(rules, stores ? 3 : NEVER), saved, seed % 4 < 2 ? 0 : 1 + random.nextInt(60));
+          verdicts(
+              cluster(rules, stores ? 3 : NEVER), saved, seed % 4 < 2 ? 0 : 1 + random.nextInt(60));
       Map<String, String> truth = verdicts(cluster(rules, NEVER), onTime(saved), 0);
 
       assertThat(got.keySet()).as("seed %d", seed).isEqualTo(truth.keySet());
       all += got.size();
       got.entrySet()
-          .removeIf(it -> it.getValue().equals("UNDECIDED") && (stores || it.getKey().startsWith("o")));
+          .removeIf(
+              it -> it.getValue().equals("UNDECIDED") && (stores || it.getKey().startsWith("o")));
       decided += got.size();
       assertThat(truth).as("seed %d:%n%s", seed, rules).containsAllEntriesOf(got);
     }
@@ -127,7 +131,8 @@ class RelocationTest {
 
   /** Each node's are in the order of their times. A trigger's ref is its own. */
   private static List<List<DelayedEvent>> eventsByNode(Random random) {
-    List<List<DelayedEvent>> byNode = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    List<List<DelayedEvent>> byNode =
+        List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (int i = 0; i < 10 * KEYS; i++) {
       int type = i % 5 == 0 ? AUTH : i % 5 == 1 ? LEG : CAPTURE;
       int own = type == AUTH ? random.nextInt(12, 22) : random.nextInt(2, 34);
@@ -156,7 +161,9 @@ class RelocationTest {
         .toList();
   }
 
-  /** By rule and trigger. One monitor is replaced in the epoch of the failover, unless that is 0. */
+  /**
+   * By rule and trigger. One monitor is replaced in the epoch of the failover, unless that is 0.
+   */
   private static Map<String, String> verdicts(
       StoringCluster nodes, List<List<DelayedEvent>> byNode, int failover) {
     for (int epoch = 0; epoch < 100; epoch++) {

@@ -22,7 +22,6 @@ import java.util.stream.LongStream;
 import obligo.backtest.Capacity;
 import obligo.engine.CannotResume;
 import obligo.engine.MonitorStatus;
-import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Verdict;

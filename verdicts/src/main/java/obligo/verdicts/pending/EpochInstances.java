@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import obligo.model.BadInput;
 import org.jspecify.annotations.Nullable;
 
@@ -235,6 +236,22 @@ public final class EpochInstances {
       weight.count(entries, sign);
     } else if (weight != null) {
       weight.count(Objects.requireNonNull(compacted), sign);
+    }
+  }
+
+  /**
+   * The rules of an event's open instances. Unlike the other readers, it expands nothing for good.
+   */
+  void forEachOpenRule(int index, IntConsumer action) {
+    var copy = entries != null ? this : new EpochInstances(key, epoch, asCompacted());
+    for (int entry = 0; entry < copy.size(); entry++) {
+      if (copy.index(entry) == index && copy.isOpen(entry)) {
+        for (int slot = 0; slot < copy.slots(entry); slot++) {
+          if (copy.isOpen(entry, slot)) {
+            action.accept(copy.rule(entry, slot));
+          }
+        }
+      }
     }
   }
 

@@ -63,6 +63,12 @@ final class PackedEpochs {
     count(epoch, compacted, 1);
   }
 
+  /** Returns null if the epoch is not here. */
+  @Nullable CompactedEpoch peek(long epoch) {
+    Cursor at = seek(epoch);
+    return at.epoch == epoch ? CompactedEpoch.read(at.in, Integer.MAX_VALUE) : null;
+  }
+
   /** Takes an epoch out. Returns null if it is not here. */
   @Nullable CompactedEpoch take(long epoch) {
     Cursor at = seek(epoch);

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.IntConsumer;
 import java.util.function.ObjLongConsumer;
 import obligo.language.Rulebook;
 import obligo.model.Epochs;
@@ -304,6 +305,22 @@ public final class PendingInstances {
       file(found);
     }
     return found;
+  }
+
+  /** Gives the rules of the open instances of a node's event, and changes nothing. */
+  public void forEachOpenRule(long epoch, int index, IntConsumer action) {
+    EpochInstances unpacked = pendingByKey.get(epoch);
+    CompactedEpoch old = packed.peek(epoch);
+    if (unpacked != null) {
+      unpacked.forEachOpenRule(index, action);
+    } else if (old != null) {
+      new EpochInstances(epoch, epoch, old).forEachOpenRule(index, action);
+    }
+  }
+
+  /** Whether all of an epoch's instances have been declared. */
+  public boolean hasDeclaredAll(long epoch) {
+    return epoch < firstIncomplete() && !postponed.contains(epoch);
   }
 
   /** A hub's epochs before this one are old, and are kept in runs unless they are being decided. */

@@ -112,7 +112,8 @@ final class Judge {
             subject ->
                 ownSteps.computeIfAbsent(
                     subject, _ -> steps.add(instance, subject, ownSteps.values())));
-    Forecast forecast = withLateEvents(instance, evaluator.forecast(instance.formula(), epoch, facts));
+    Forecast forecast =
+        withLateEvents(instance, evaluator.forecast(instance.formula(), epoch, facts));
     Verdict verdict = forecast.verdict();
     if (forecast.isProved()) {
       return decision(
@@ -150,7 +151,9 @@ final class Judge {
     return new Decision(
         verdict,
         new Evidence(instance.trigger(), reason),
-        moved != null ? moved : new Doubts.Basis(instance.delay, hasAllFacts ? facts::hasRowIn : _ -> true));
+        moved != null
+            ? moved
+            : new Doubts.Basis(instance.delay, hasAllFacts ? facts::hasRowIn : _ -> true));
   }
 
   /** What is left to prove, unless it is about to get its verdict. This changes no row. */
@@ -221,7 +224,9 @@ final class Judge {
   }
 
   private void foldIfLarge(StoredInstance instance) {
-    if (moved != null || matchesOf(instance) < Math.max(LEAST_MATCHES_TO_FOLD, 2 * instance.matchesAfterFolding)) {
+    if (moved != null
+        || matchesOf(instance)
+            < Math.max(LEAST_MATCHES_TO_FOLD, 2 * instance.matchesAfterFolding)) {
       return;
     }
     instance.residual = Residual.of(instance.formula(), instance.anchor(), facts);
