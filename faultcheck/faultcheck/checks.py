@@ -15,6 +15,7 @@ from .reason_checks import false_reasons
 from .record import received_by
 from .restore_checks import check_backups, check_put_back
 from .site_checks import check_sites
+from .starvation import check_starvations
 from .trace import Instance, Trace, position_after
 
 ANSWERS = {"send": (200,), "position": (200,), "repeat": (200,), "contradict": (409,), "skip": (409,), "malformed": (400,),
@@ -276,5 +277,6 @@ def check(deployment, record, owed):
     check_secrets(deployment, violations)
     check_delays(deployment, record, trace, owed, first_heard, violations)
     check_sites(deployment, record, owed, first_heard, violations)
+    check_starvations(record, violations)
     check_attacks(record, owed, first_heard, violations)
     return violations, first_heard

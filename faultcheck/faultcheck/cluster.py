@@ -129,6 +129,11 @@ class Cluster:
         for name in names:
             self._running.pop(name).wait()
 
+    def ask_to_stop(self, name: str) -> None:
+        self._kill_connector(name)
+        self._running[name].terminate()
+        self._running.pop(name).wait()
+
     def stop(self):
         self.kill(*self._running)
 

@@ -32,13 +32,14 @@ from .restores import RESTORES, Restorer
 from .rules import Business
 from .sites import SITE_FAULTS, SiteNemesis
 from .sources import SourceDriver, present_epoch, source_settings
+from .starvation import STARVATIONS, Starver
 from .suite import SUITES, run_suite
 from .workload import EPOCH_S, topology
 
 LOG_PROCESSES_A_SITE = 3
 PLACEMENTS = 4
 NEMESES = [(SCENARIOS, Nemesis), (ATTACKS, Assault), (RESTORES, Restorer), (SITE_FAULTS, SiteNemesis), (BACKUPS, Archivist), (GROWTH, Grower),
-           (KAFKA_FAULTS, KafkaNemesis)]
+           (KAFKA_FAULTS, KafkaNemesis), (STARVATIONS, Starver)]
 
 
 def setting(text):
@@ -50,7 +51,7 @@ def parse_options():
     parser = argparse.ArgumentParser(prog="faultcheck/run", description=__doc__)
     option = parser.add_argument
     option("step", nargs="?", choices=["prepare", "drive", "check"], help="one step alone, for a cluster on separate machines")
-    option("--scenario", choices=[*SCENARIOS, *RESTORES, *BACKUPS, *SITE_FAULTS, *GROWTH, *KAFKA_FAULTS, *ATTACKS, "all", *SUITES], default="quick")
+    option("--scenario", choices=[*SCENARIOS, *RESTORES, *BACKUPS, *SITE_FAULTS, *GROWTH, *KAFKA_FAULTS, *STARVATIONS, *ATTACKS, "all", *SUITES], default="quick")
     option("--only", type=lambda names: names.split(","), metavar="A,B", help="for a suite: just the runs of these names, in this order")
     option("--jobs", type=int, default=4, help="for a suite: how many runs at a time. Each has its own share of the cores")
     option("--journal", choices=["replicated", "sites", "local"], help="default: replicated, unless the scenario needs local")
@@ -240,7 +241,7 @@ def run_here(options, folder):
 
 def run_all(options):
     failed = []
-    for scenario in [*SCENARIOS, *RESTORES, *BACKUPS, *ATTACKS]:
+    for scenario in [*SCENARIOS, *RESTORES, *BACKUPS, *STARVATIONS, *ATTACKS]:
         if options.journal in (None, ONLY_WITH.get(scenario, options.journal)):
             folder = ["--folder", options.folder / scenario] if options.folder else []
             if subprocess.run([sys.executable, *sys.argv, "--scenario", scenario, "--seed", str(options.seed), *folder]).returncode:

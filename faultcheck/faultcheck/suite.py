@@ -25,6 +25,8 @@ FAULTS = {  # the longest first
     "depose": CHANGING,
     "pause": f"{CHANGING} --explain",
     "flap": f"{CHANGING} --first-epoch 17990000000",
+    "starve": "--rate 4000 --logins 1000 --lean",
+    "roll": CHANGING,
     "storm": "--orders 400 --logins 3000 --change-rules --seconds 60",
     "closing": CHANGING,
     "absence": f"{CHANGING} --seconds 40",
