@@ -20,7 +20,9 @@ A model that tested the fix found that pledges took 21 s, and not the 15 that we
 
 **Cost.** If A is cut off or paused for over ten seconds, and C dies before A is back, A and B used to go on. They now wait for C or an operator, since C may be alive and hold the pledge. That too is two faults at once, and we expect it far less often than a restart. Version 5 of the replication protocol.
 
-A pause of only 8 s did it once, under 8,000 sales a second on full cores. The leader pledged 4.7 s after A had woken, since it had still had no answer, and C was killed before it could release the pledge. A and B were still waiting 70 s later. The pledges are as they were at 2ac8620d. No test has this timing.
+A pause of only 8 s did it once, under 8,000 sales a second on full cores. The leader pledged 4.7 s after A had woken, since it had still had no answer, and C was killed before it could release the pledge. A and B were still waiting 70 s later.
+A had been asked only for its standing, which queues behind its backlog. Its absence now ends with its first [pulse](../leaders-under-overload.md), which does not, and a pledge is released then too. Only the timing has changed, and not the steps that `pledge.pml` checks.
+One that gives pulses and no standing, as with a hung disk, is absent from then on. What is left is a pause of over ten seconds, with C dying before A's return or within about half a second of it.
 
 **What was done.** `status` and a ledger's 503, at either replica that runs, name the one that waits, the absent one and the ways out. To know that, a replica with no leader asks both others where they stand, five times a second.
 

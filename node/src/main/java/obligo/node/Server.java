@@ -1,6 +1,7 @@
 package obligo.node;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -11,6 +12,7 @@ import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Directory;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.host.Host;
+import obligo.node.host.Jvm;
 import obligo.node.http.Api;
 import obligo.node.http.HttpPort;
 import obligo.node.security.Identity;
@@ -24,6 +26,7 @@ import org.slf4j.LoggerFactory;
 /** One process of a deployment, running. */
 public final class Server implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+  private static final Duration TIME_TO_HAND_OVER = Duration.ofMillis(1500);
 
   private final Keyring keyring;
   private final Tokens tokens;
@@ -55,12 +58,18 @@ public final class Server implements AutoCloseable {
   /** The same, for a caller that has the rules compiled already. */
   public static Server start(
       Path deploymentFile, String name, Function<Deployment, Cluster> cluster) {
+    return start(deploymentFile, name, cluster, Jvm.unmeasured());
+  }
+
+  static Server start(
+      Path deploymentFile, String name, Function<Deployment, Cluster> cluster, Jvm jvm) {
     return start(
         deploymentFile,
         name,
         cluster,
         () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
-        System::currentTimeMillis);
+        System::currentTimeMillis,
+        jvm);
   }
 
   /** The same, with the clock that times a local journal's lease, and the time of day. */
@@ -69,7 +78,8 @@ public final class Server implements AutoCloseable {
       String name,
       Function<Deployment, Cluster> cluster,
       LongSupplier monotonicMs,
-      LongSupplier timeOfDayMs) {
+      LongSupplier timeOfDayMs,
+      Jvm jvm) {
     Directory directory = new Directory(deploymentFile);
     Deployment deployment = directory.deployment();
     ProcessSpec process = deployment.process(name);
@@ -80,7 +90,8 @@ public final class Server implements AutoCloseable {
     }
     Tokens tokens = secrets.tokens();
     Host host =
-        new Host(keyring, tokens, cluster.apply(deployment), directory, monotonicMs, timeOfDayMs);
+        new Host(
+            keyring, tokens, cluster.apply(deployment), directory, monotonicMs, timeOfDayMs, jvm);
     try {
       host.open();
       Api api = new Api(host, directory, keyring);
@@ -119,6 +130,16 @@ public final class Server implements AutoCloseable {
     } catch (RuntimeException e) {
       LOG.error("A chore failed", e);
     }
+  }
+
+  /** Closes, but first hands over what it leads, so that nobody has to miss it. */
+  void retire() {
+    try {
+      host.retire(TIME_TO_HAND_OVER);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    close();
   }
 
   @Override

@@ -24,6 +24,7 @@ import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.Placement;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Timetable;
+import obligo.node.host.Jvm;
 import obligo.node.report.ClusterStatus;
 import obligo.node.report.ReportJson;
 import obligo.node.security.Grant;
@@ -137,14 +138,26 @@ final class LocalServers implements AutoCloseable {
   void start(String process, Path ownFile, LongSupplier monotonicMs) {
     running.put(
         process,
-        Server.start(ownFile, process, Cluster::of, monotonicMs, System::currentTimeMillis));
+        Server.start(
+            ownFile,
+            process,
+            Cluster::of,
+            monotonicMs,
+            System::currentTimeMillis,
+            Jvm.unmeasured()));
   }
 
   void startWithClockAhead(String process, LongSupplier leadMs) {
     LongSupplier ahead = () -> System.currentTimeMillis() + leadMs.getAsLong();
     running.put(
         process,
-        Server.start(file, process, Cluster::of, () -> System.nanoTime() / 1_000_000, ahead));
+        Server.start(
+            file,
+            process,
+            Cluster::of,
+            () -> System.nanoTime() / 1_000_000,
+            ahead,
+            Jvm.unmeasured()));
   }
 
   Server server(String process) {

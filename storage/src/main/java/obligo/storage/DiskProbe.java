@@ -19,6 +19,9 @@ final class DiskProbe implements AutoCloseable {
   /** A sync that has taken so long counts before it ends, since it may never end. */
   private static final Duration HUNG = Duration.ofSeconds(10);
 
+  /** A sync waits several times for a core, while each thread that is ahead has its turn. */
+  private static final Duration TURNS_OF_A_SYNC = Duration.ofMillis(15);
+
   /** Writes a little, and waits until it is on the disk. */
   @FunctionalInterface
   interface Sync {
@@ -26,6 +29,7 @@ final class DiskProbe implements AutoCloseable {
   }
 
   private final Settings settings;
+  private final ProcessHealth process;
   private final Sync sync;
   private final SyncTimes times = new SyncTimes();
   private final ScheduledExecutorService thread =
@@ -33,7 +37,8 @@ final class DiskProbe implements AutoCloseable {
   private volatile @Nullable Long syncingSinceNanos;
   private volatile long freeBytes;
 
-  DiskProbe(Settings settings, Sync sync) {
+  DiskProbe(Settings settings, ProcessHealth process, Sync sync) {
+    this.process = process;
     this.settings = settings;
     this.sync = sync;
     measureSpace();
@@ -61,7 +66,8 @@ final class DiskProbe implements AutoCloseable {
     } catch (IOException e) {
       LOG.debug("The probe's sync failed. A replica finds that out by its own writes", e);
     }
-    times.add(Duration.ofNanos(System.nanoTime() - beganNanos));
+    long forCoresNanos = (process.slowdown() - 1) * TURNS_OF_A_SYNC.toNanos();
+    times.add(Duration.ofNanos(Math.max(0, System.nanoTime() - beganNanos - forCoresNanos)));
     syncingSinceNanos = null;
     measureSpace();
   }

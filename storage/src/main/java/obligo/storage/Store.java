@@ -51,6 +51,7 @@ public final class Store implements AutoCloseable {
 
   private final Settings settings;
   private final Transport transport;
+  private final ProcessHealth health;
   private final Function<List<Integer>, RecoveryBarrier> barriers;
   private final FileChannel lock;
   private final DiskProbe probe;
@@ -61,22 +62,29 @@ public final class Store implements AutoCloseable {
 
   /** Throws {@link BadInput} if the directory cannot be written, or another process uses it. */
   public Store(Settings settings, Transport transport) {
-    this(settings, transport, RecoveryBarrier::new, _ -> {});
+    this(settings, transport, ProcessHealth.UNKNOWN);
+  }
+
+  public Store(Settings settings, Transport transport, ProcessHealth health) {
+    this(settings, transport, health, RecoveryBarrier::new, _ -> {});
   }
 
   /** For tests, which show what is lost without barriers, and slow the probe's syncs down. */
   Store(
       Settings settings,
       Transport transport,
+      ProcessHealth health,
       Function<List<Integer>, RecoveryBarrier> barriers,
       IntConsumer inProbe) {
     this.settings = settings;
     this.transport = transport;
+    this.health = health;
     this.barriers = barriers;
     this.lock = lock(settings.directory());
     this.probe =
         new DiskProbe(
             settings,
+            health,
             () -> {
               int bytes = usualEntryBytes();
               inProbe.accept(bytes);
@@ -158,7 +166,7 @@ public final class Store implements AutoCloseable {
 
   private <T extends Machine.Factory> T open(
       String folder, Group group, Leadership leadership, Function<Replica, T> front) {
-    Peers peers = new Peers(group, settings, transport);
+    Peers peers = new Peers(group, settings, transport, health);
     Path directory = settings.directory().toAbsolutePath().resolve(folder);
     Replica replica = new Replica(settings, peers, directory, () -> diskHealth().slowSync());
     if (replicas.putIfAbsent(group.participant(), replica) != null) {
@@ -265,6 +273,15 @@ public final class Store implements AutoCloseable {
       return hasLeft;
     } finally {
       setAside(hasLeft);
+    }
+  }
+
+  /** See {@link Replica#retire}. All its replicas do so at once. */
+  public void retire(Duration patience) throws InterruptedException {
+    try (var threads = Executors.newCachedThreadPool()) {
+      List<Callable<Boolean>> all =
+          replicas.values().stream().<Callable<Boolean>>map(it -> it::retire).toList();
+      var _ = threads.invokeAll(all, patience.toNanos(), TimeUnit.NANOSECONDS);
     }
   }
 

@@ -47,6 +47,14 @@ final class Cluster<R> implements AutoCloseable {
   /** Even those are quick for so few bytes. */
   volatile int quickUpToBytes;
 
+  /** What the seats' processes say of themselves. */
+  final Map<Integer, Integer> slowdowns = new ConcurrentHashMap<>();
+
+  final Set<Integer> cold = ConcurrentHashMap.newKeySet();
+
+  /** The seats that have too many requests waiting to say where they stand. */
+  final Set<Integer> busy = ConcurrentHashMap.newKeySet();
+
   final AtomicLong messages = new AtomicLong();
   final AtomicLong bytes = new AtomicLong();
   UnaryOperator<Settings> tuning = settings -> settings;
@@ -57,6 +65,7 @@ final class Cluster<R> implements AutoCloseable {
   private final Opener<R> opener;
   private final Map<Integer, Running<R>> running = new ConcurrentHashMap<>();
   private final Set<Integer> cutOff = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, CompletableFuture<Void>> stalls = new ConcurrentHashMap<>();
   private volatile Set<Integer> parted = Set.of();
 
   Cluster(Path root, int seats, Opener<R> opener) {
@@ -99,6 +108,7 @@ final class Cluster<R> implements AutoCloseable {
         new Store(
             tuning.apply(settings),
             (to, _, request) -> call(seat, to, request),
+            healthOf(seat),
             barriers,
             size ->
                 LockSupport.parkNanos(
@@ -118,6 +128,39 @@ final class Cluster<R> implements AutoCloseable {
         };
     running.put(seat, new Running<>(store, opener.open(store, group, leadership), termLed));
     cutOff.remove(seat);
+  }
+
+  private ProcessHealth healthOf(int seat) {
+    return new ProcessHealth() {
+      @Override
+      public int slowdown() {
+        return slowdowns.getOrDefault(seat, 1);
+      }
+
+      @Override
+      public boolean isWarm() {
+        return !cold.contains(seat);
+      }
+
+      @Override
+      public CompletableFuture<Boolean> isAcknowledgedBy(String process, Duration within) {
+        return CompletableFuture.completedFuture(canReach(seat, group.seats().indexOf(process)));
+      }
+    };
+  }
+
+  private boolean canReach(int from, int to) {
+    return running.containsKey(to)
+        && !cutOff.contains(from)
+        && !cutOff.contains(to)
+        && !parted.equals(Set.of(from, to));
+  }
+
+  /** Until the future is completed, the seat's calls and those to it wait, as in a long pause. */
+  CompletableFuture<Void> stall(int seat) {
+    var end = new CompletableFuture<Void>();
+    stalls.put(seat, end);
+    return end;
   }
 
   /** The others hear nothing more from the process, from before it begins to close. */
@@ -244,11 +287,17 @@ final class Cluster<R> implements AutoCloseable {
   private CompletableFuture<byte[]> call(int from, String process, byte[] request) {
     int to = group.seats().indexOf(process);
     Running<R> callee = running.get(to);
-    if (callee == null
-        || cutOff.contains(from)
-        || cutOff.contains(to)
-        || parted.equals(Set.of(from, to))) {
+    if (callee == null || !canReach(from, to)) {
       return CompletableFuture.failedFuture(new IOException("cannot reach " + process));
+    }
+    if (busy.contains(to) && isOf(Peers.Call.STANDING, request)) {
+      return new CompletableFuture<>();
+    }
+    for (int end : List.of(from, to)) {
+      CompletableFuture<Void> stall = stalls.get(end);
+      if (stall != null && !stall.isDone()) {
+        return stall.thenCompose(_ -> call(from, process, request));
+      }
     }
     count(request);
     return callee

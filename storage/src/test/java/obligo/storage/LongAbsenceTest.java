@@ -71,6 +71,24 @@ class LongAbsenceTest {
   }
 
   @Test
+  void oneThatIsBackButSlowToAnswerIsReleasedSoTheWitnessMayDie() throws Exception {
+    try (var cluster = Journals.cluster(root, 3).startAll()) {
+      feed(cluster, 0, 3);
+      cluster.seats().forEach(seat -> assertHolds(cluster, seat, 0, 3));
+      cluster.cutOff(2);
+      Thread.sleep(UNTIL_PLEDGED);
+      cluster.busy.add(2);
+      cluster.revive(2);
+      Thread.sleep(UNTIL_PLEDGED.dividedBy(5));
+      cluster.kill(0);
+      cluster.busy.clear();
+
+      feed(cluster, 3, 6);
+      assertHolds(cluster, 2, 0, 6);
+    }
+  }
+
+  @Test
   void ifTheWitnessDiesMeanwhileTheOperatorIsToldAndCanEndTheWait() throws Exception {
     try (var cluster = Journals.cluster(root, 3).startAll()) {
       feed(cluster, 0, 3);

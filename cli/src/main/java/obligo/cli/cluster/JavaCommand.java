@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import obligo.node.Main;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
@@ -53,12 +52,6 @@ public final class JavaCommand {
           "-XX:CompileCommand=CompileThresholdScaling,*security*::*,16.0",
           "-XX:ReservedCodeCacheSize=240m",
           "-XX:SweeperThreshold=50");
-
-  /**
-   * All processes want a core when an epoch ends. A quiet one can wait, but a busy monitor's one
-   * thread never makes up the time that it has waited.
-   */
-  private static final List<String> LOWER_PRIORITY = List.of("nice", "-n", "5");
 
   /**
    * Its clients would log each attempt to connect. The connector says when trouble begins and ends.
@@ -111,11 +104,7 @@ public final class JavaCommand {
       }
     }
     Class<?> main = rehearses ? JitWarmup.class : Main.class;
-    List<String> java = java(options, main, deploymentFile.toString(), process.name());
-    boolean yields = !process.busy() && onMachine.stream().anyMatch(ProcessSpec::busy);
-    return yields && expectsLoad
-        ? Stream.concat(LOWER_PRIORITY.stream(), java.stream()).toList()
-        : java;
+    return java(options, main, deploymentFile.toString(), process.name());
   }
 
   /** The process that reads and writes Kafka for these. */

@@ -1,7 +1,6 @@
 package obligo.cli.cluster;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.PrintStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -10,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -18,6 +18,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import obligo.cli.rehearsal.Miniature;
 import obligo.cli.rehearsal.Script;
@@ -31,6 +32,7 @@ import obligo.language.RuleSet;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.model.Batch;
+import obligo.node.BackgroundWarmup;
 import obligo.node.Main;
 import obligo.node.Server;
 import obligo.node.deployment.Cluster;
@@ -86,8 +88,15 @@ final class JitWarmup {
   private final Settings settings;
   private final Size size;
   private final long untilNanos;
+  private final BooleanSupplier mayGoOn;
 
   JitWarmup(RuleSet whole, Settings settings, Size size, Duration limit) {
+    this(whole, settings, size, limit, () -> true);
+  }
+
+  private JitWarmup(
+      RuleSet whole, Settings settings, Size size, Duration limit, BooleanSupplier mayGoOn) {
+    this.mayGoOn = mayGoOn;
     this.untilNanos = System.nanoTime() + limit.toNanos();
     this.rules = Miniature.of(whole, size.nodes, size.rules);
     // Its cluster is on one machine, and is new even if the real one was restored.
@@ -105,41 +114,45 @@ final class JitWarmup {
   }
 
   /**
-   * Takes the arguments of {@link Main}, and starts that process after rehearsing, unless it is
-   * restarting and so is awaited. Given no process, it only rehearses, for the {@link AotCache}.
+   * Takes the arguments of {@link Main}, and starts that process after rehearsing. One that is
+   * restarting is awaited, and so rehearses in the background. Given no process, it only rehearses,
+   * for the {@link AotCache}.
    */
   public static void main(String[] arguments) throws InterruptedException {
     if (arguments.length == 1) {
       // Even a failed rehearsal has loaded classes that are worth keeping.
-      attempt(DeploymentFile.read(Path.of(arguments[0])), Size.QUIET);
+      attempt(DeploymentFile.read(Path.of(arguments[0])), Size.QUIET, () -> true);
       System.exit(0);
     }
+    Optional<BackgroundWarmup.Work> later = Optional.empty();
     try {
       Deployment deployment = DeploymentFile.read(Path.of(arguments[0]));
       ProcessSpec process = deployment.process(arguments[1]);
-      if (!Files.exists(Path.of(process.data()))) {
-        attempt(deployment, process.busy() ? Size.BUSY : Size.QUIET);
+      Size size = process.busy() ? Size.BUSY : Size.QUIET;
+      if (Files.exists(Path.of(process.data()))) {
+        later = Optional.of(mayGoOn -> attempt(deployment, size, mayGoOn));
+      } else {
+        attempt(deployment, size, () -> true);
         // Now, and not in the first epochs, and so that the heap starts small.
         System.gc();
       }
     } catch (BadInput _) {
       // The process will meet the same, and report it.
     }
-    Main.main(arguments);
+    Main.main(arguments, later);
   }
 
   /** Rehearses, logging nothing. A failure costs only a slower start, so it is merely reported. */
-  private static void attempt(Deployment deployment, Size size) throws InterruptedException {
-    RuleSet whole = WorkloadFolder.loadStored(Path.of(deployment.rules())).ruleSet();
+  private static void attempt(Deployment deployment, Size size, BooleanSupplier mayGoOn)
+      throws InterruptedException {
+    Callable<Long> rehearsal =
+        () -> {
+          RuleSet whole = WorkloadFolder.loadStored(Path.of(deployment.rules())).ruleSet();
+          return new JitWarmup(whole, deployment.settings(), size, LIMIT, mayGoOn).run();
+        };
     PrintStream log = System.err;
-    System.setErr(new PrintStream(OutputStream.nullOutputStream()));
-    try {
-      log.println(
-          outcome(
-              () -> new JitWarmup(whole, deployment.settings(), size, LIMIT).run(),
-              LIMIT.plus(TIME_TO_END)));
-    } finally {
-      System.setErr(log);
+    try (var _ = new Muting()) {
+      log.println(outcome(rehearsal, LIMIT.plus(TIME_TO_END)));
     }
   }
 
@@ -282,7 +295,7 @@ final class JitWarmup {
   }
 
   private boolean hasTime() {
-    return untilNanos - System.nanoTime() > 0;
+    return untilNanos - System.nanoTime() > 0 && mayGoOn.getAsBoolean();
   }
 
   private static void count(Subscriber subscriber, LongAdder verdicts) {

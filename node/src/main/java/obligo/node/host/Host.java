@@ -68,6 +68,7 @@ public final class Host implements AutoCloseable {
   private static final int MOST_HUBS_DIALLED_AHEAD = 32;
 
   private final String name;
+  private final Jvm jvm;
   private final Keyring keyring;
   private final Tokens tokens;
   private final Cluster cluster;
@@ -106,7 +107,9 @@ public final class Host implements AutoCloseable {
       Cluster cluster,
       Directory directory,
       LongSupplier monotonicMs,
-      LongSupplier timeOfDayMs) {
+      LongSupplier timeOfDayMs,
+      Jvm jvm) {
+    this.jvm = jvm;
     Identity identity = keyring.identity();
     this.name = identity.process();
     this.keyring = keyring;
@@ -214,7 +217,7 @@ public final class Host implements AutoCloseable {
     if (seats.stream().noneMatch(seat -> cluster.layout().isHub(seat.participant()))) {
       settings = settings.withJournalBuffers(heap.partOf(HeapShare.JOURNAL_BUFFERS));
     }
-    Store opened = new Store(settings, lost.sparing(calls));
+    Store opened = new Store(settings, lost.sparing(calls), new HostHealth(jvm, copy));
     store = opened;
     moving = new Moving(opened, folder, replacements.ownGeneration());
     backups = new Backups(this, opened, folder, settings.reserveBytes());
@@ -497,6 +500,11 @@ public final class Host implements AutoCloseable {
     return areUp;
   }
 
+  /** See {@link Store#retire}. */
+  public void retire(Duration patience) throws InterruptedException {
+    Objects.requireNonNull(store).retire(patience);
+  }
+
   /** See {@link Store#giveUpOn}. */
   public void giveUpOn(String process) {
     Store opened = store;
@@ -618,6 +626,8 @@ public final class Host implements AutoCloseable {
       diagnosis.of(answer, replica.status().leaderSeat().isPresent()).ifPresent(all::add);
       replica.sourceStatus().ifPresent(source -> all.addAll(Diagnosis.of(answer.name(), source)));
     }
+    Diagnosis.ofCores(name, jvm.waits().usualSlowdown(), answers, cluster.times().epochMs())
+        .ifPresent(all::add);
     controlLog().flatMap(ControlReplica::trouble).ifPresent(all::add);
     lease.refusal().ifPresent(why -> all.add(Trouble.Cause.LEDGER_REFUSED.of(name, why)));
     journals().forEach(journal -> journal.refusal().ifPresent(all::add));

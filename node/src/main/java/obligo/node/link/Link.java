@@ -59,6 +59,10 @@ final class Link {
     return true;
   }
 
+  boolean isAcknowledged(Duration lately) {
+    return current != null && current.isAcknowledged(lately);
+  }
+
   void connect() {
     if (current != null) {
       links.changed(peer, true);

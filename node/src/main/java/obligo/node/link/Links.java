@@ -9,6 +9,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -122,6 +123,17 @@ public final class Links implements AutoCloseable {
 
   public Traffic traffic() {
     return CompletableFuture.supplyAsync(meter::read, thread).join();
+  }
+
+  /** See {@link obligo.storage.ProcessHealth#isAcknowledgedBy}. Only Linux ever says yes. */
+  public CompletableFuture<Boolean> isAcknowledgedBy(String peer, Duration within) {
+    CompletableFuture<Boolean> answer = new CompletableFuture<>();
+    // The time begins on this port's thread, which has by then sent what came before.
+    Runnable look = () -> answer.complete(to(peer).isAcknowledged(within));
+    if (!run(() -> after(within.toMillis(), look))) {
+      answer.complete(false);
+    }
+    return answer;
   }
 
   /** Drops the connection to a process that has moved. */

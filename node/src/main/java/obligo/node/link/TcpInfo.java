@@ -5,6 +5,7 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.time.Duration;
 import java.util.Optional;
 
 /** Linux's {@code struct tcp_info} for a connection. Netty's view ends before the counters. */
@@ -16,8 +17,11 @@ record TcpInfo(ByteBuffer struct) {
   private static final int RETRANSMITS_AT = 2;
   private static final int OPTIONS_AT = 5;
   private static final int SEGMENT_BYTES_AT = 16;
+  private static final int UNACKNOWLEDGED_AT = 24;
+  private static final int MS_SINCE_ACKNOWLEDGEMENT_AT = 56;
   private static final int ROUND_TRIP_MICROS_AT = 68;
   private static final int SEGMENTS_OUT_AT = 136;
+  private static final int UNSENT_BYTES_AT = 144;
   private static final int BYTES_SENT_AT = 200;
   private static final int TIMESTAMPS_OPTION = 1;
   private static final int LEAST_SEGMENT_BYTES = 500;
@@ -45,6 +49,13 @@ record TcpInfo(ByteBuffer struct) {
   /** How often in a row it has sent data again for want of an acknowledgement. */
   int retransmits() {
     return Byte.toUnsignedInt(struct.get(RETRANSMITS_AT));
+  }
+
+  /** Whether all that was written is acknowledged, or else something was within that time. */
+  boolean isAcknowledged(Duration lately) {
+    boolean isAllSent = struct.getInt(UNSENT_BYTES_AT) == 0;
+    return (isAllSent && struct.getInt(UNACKNOWLEDGED_AT) == 0)
+        || Integer.toUnsignedLong(struct.getInt(MS_SINCE_ACKNOWLEDGEMENT_AT)) <= lately.toMillis();
   }
 
   int segmentsOut() {

@@ -19,6 +19,8 @@ public final class Diagnosis {
   /** Longer than a failover, or the pauses of a ledger that sends in bursts. */
   private static final long STUCK_MS = 15_000;
 
+  private static final long LATE_MS = 1_000;
+  private static final int STARVED_SLOWDOWN = 3;
   private static final long PROMISED_EPOCHS = 5;
   private static final int NODES_NAMED = 5;
 
@@ -79,6 +81,34 @@ public final class Diagnosis {
       return Optional.of(Cause.BEHIND.of(name, "its monitor is far behind its ledger"));
     }
     return Optional.empty();
+  }
+
+  /**
+   * Present if a process is starved, and something that it leads is late. A full machine on which
+   * all is on time is no trouble.
+   *
+   * @param slowdown see {@link CoreWaits#usualSlowdown}
+   */
+  public static Optional<Trouble> ofCores(
+      String process, int slowdown, List<ProcessReport.Replica> replicas, long epochMs) {
+    if (slowdown < STARVED_SLOWDOWN || replicas.stream().noneMatch(it -> isLate(it, epochMs))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        Cause.SHORT_OF_CORES.of(
+            process,
+            "its threads wait for a core far longer than they run, so its verdicts are late and its"
+                + " ledgers are slowed. Give its machine more cores or less work"));
+  }
+
+  private static boolean isLate(ProcessReport.Replica replica, long epochMs) {
+    Lead lead = replica.lead();
+    if (lead == null) {
+      return replica.leading();
+    }
+    long behindEpochs = lead.savedThrough() - lead.progressedThrough();
+    return lead.unloggedMs() > LATE_MS
+        || behindEpochs > Math.max(PROMISED_EPOCHS, LATE_MS / epochMs);
   }
 
   /** How late a node's source may seal by design. It reports for itself if it is stalled. */

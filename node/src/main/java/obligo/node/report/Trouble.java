@@ -27,6 +27,7 @@ public record Trouble(String cause, String subject, String detail) {
     LATE_EVENTS,
     WRONG_CLOCK,
     SINK_STOPPED,
+    SHORT_OF_CORES,
     SLOW_DISK,
     FULL_DISK,
     BAD_SECRET,

@@ -13,6 +13,7 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -34,6 +35,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
@@ -386,6 +389,27 @@ class LinksTest {
         links,
         network.seats,
         (from, to, packet) -> heard.add(new Heard(from, to, new String(packet, UTF_8))));
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aProcessThatReadsNothingIsStillAcknowledgedForUntilItHasGone() {
+    Links links = network.links("a");
+    RpcProtocol a = calls(links, ECHO);
+    Links b = network.links("b");
+    calls(b, ECHO);
+    var _ = a.ping("b").join();
+    var stall = new CompletableFuture<Void>();
+    b.run(stall::join);
+
+    var unanswered = a.ping("b");
+    boolean isAcknowledged = links.isAcknowledgedBy("b", Duration.ofMillis(250)).join();
+    assertThat(unanswered).isNotDone();
+    stall.complete(null);
+    assertThat(isAcknowledged).isTrue();
+
+    b.close();
+    Await.until("it is not", () -> !links.isAcknowledgedBy("b", Duration.ofMillis(10)).join());
   }
 
   private static RpcProtocol calls(Links links, RpcProtocol.Service service) {

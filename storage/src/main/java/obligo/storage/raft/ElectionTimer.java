@@ -3,7 +3,6 @@ package obligo.storage.raft;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.OptionalInt;
-import obligo.storage.ReplicaStatus;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,19 +38,26 @@ final class ElectionTimer {
       watchingSinceNanos = now; // We were held up ourselves, and perhaps the leader with us.
     }
     lookedNanos = now;
-    ReplicaStatus status = member.status();
-    OptionalInt leader = status.leaderSeat();
-    if (leader.isEmpty() || leader.getAsInt() == peers.seat()) {
+    long term = member.term();
+    OptionalInt leader = member.followed().seatIn(term);
+    if (leader.isEmpty()) {
       return timeoutNanos;
     }
     int other = peers.thirdSeat(leader.getAsInt());
     long patience = timeoutNanos + stepNanos * (peers.seat() < other ? 1 : 1 + STEPS_BETWEEN_SEATS);
     long silence = Math.min(member.silenceNanos(), now - watchingSinceNanos);
+    long probingFrom = patience - peers.detector().probeTime().toNanos();
+    if (silence < probingFrom) {
+      return probingFrom - silence;
+    } else if (member.isLeaderMerelySlow()) {
+      return stepNanos;
+    }
+    silence = Math.min(member.silenceNanos(), System.nanoTime() - watchingSinceNanos);
     if (silence < patience) {
-      return patience - silence;
+      return Math.min(patience - silence, probingFrom);
     }
     try {
-      stand(member, status.term(), leader.getAsInt(), other);
+      stand(member, term, leader.getAsInt(), other);
     } catch (IOException e) {
       LOG.debug("{} could not stand", peers, e);
     }

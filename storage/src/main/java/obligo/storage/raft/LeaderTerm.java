@@ -1,8 +1,10 @@
 package obligo.storage.raft;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -42,6 +44,8 @@ public final class LeaderTerm {
   private final long beganNanos = System.nanoTime();
   private long calls;
   private boolean over;
+  private OptionalInt heir = OptionalInt.empty();
+  private long handingSinceNanos;
   private CompletableFuture<?> lastBarrier = CompletableFuture.completedFuture(null);
   private boolean barrierWaits;
 
@@ -143,11 +147,22 @@ public final class LeaderTerm {
     }
   }
 
+  /** Ratis refuses entries, and then steps down, in a handover. Neither is then the reason. */
+  synchronized void noteHandingTo(int seat) {
+    heir = OptionalInt.of(seat);
+    handingSinceNanos = System.nanoTime();
+  }
+
   public void end(String reason) {
     List<CompletableFuture<List<byte[]>>> orphans;
     synchronized (this) {
       if (!over) {
-        LOG.info("{} stops leading in term {}: {}", peers, term, reason);
+        boolean isHandover =
+            heir.isPresent()
+                && Duration.ofNanos(System.nanoTime() - handingSinceNanos).toMillis()
+                    < peers.patienceMs();
+        String why = isHandover ? "it hands the lead to seat " + heir.getAsInt() : reason;
+        LOG.info("{} stops leading in term {}: {}", peers, term, why);
       }
       over = true;
       orphans = List.copyOf(pending);

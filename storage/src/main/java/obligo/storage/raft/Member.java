@@ -1,6 +1,7 @@
 package obligo.storage.raft;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -46,6 +47,7 @@ public final class Member implements AutoCloseable {
   private final RecoveryBarrier barrier;
   private final Leadership leadership;
   private final HeadStart headStart;
+  private final FollowedLeader followed;
   private final Machine.Factory machines;
   private final Machine machine;
   private final Applier applier;
@@ -80,6 +82,7 @@ public final class Member implements AutoCloseable {
     this.leadership = leadership;
     this.machines = machines;
     this.headStart = new HeadStart(barrier, settings.electionTimeout());
+    this.followed = new FollowedLeader(peers.detector());
     try {
       this.machine = machines.restore(snapshot, this::readCommands);
     } catch (BadInput e) {
@@ -117,6 +120,10 @@ public final class Member implements AutoCloseable {
 
   HeadStart headStart() {
     return headStart;
+  }
+
+  FollowedLeader followed() {
+    return followed;
   }
 
   Machine machine() {
@@ -175,12 +182,25 @@ public final class Member implements AutoCloseable {
     return caughtUp && !lacksAFile && machine.isWhole() ? Phase.FOLLOWING : Phase.CATCHING_UP;
   }
 
-  /** Whether this replica may ask for votes. After a start, seat 0 gets the first chance. */
+  /**
+   * Whether this replica may ask for votes. After a start, seat 0 gets the first chance. It may
+   * wait a moment to learn what has become of the leader.
+   */
   boolean mayStand(Ballot ballot) {
     return isHealthy()
         && !lacksAFile
         && !headStart.holdsBack(ballot.last(), System.nanoTime())
-        && barrier.mayBack(ballot.term(), ballot.last(), ballot.preVote());
+        && barrier.mayBack(ballot.term(), ballot.last(), ballot.preVote())
+        && !(ballot.preVote() && isLeaderMerelySlow());
+  }
+
+  boolean isLeaderMerelySlow() {
+    return followed.isMerelySlow(term(), silenceNanos());
+  }
+
+  /** The term in which it has been elected, or 0. It takes no lock. */
+  long termLed() {
+    return isHealthy() && division.getInfo().isLeader() ? term() : 0;
   }
 
   /** Stands at once in place of a leader, unless its log falls short of that entry. */
@@ -225,6 +245,11 @@ public final class Member implements AutoCloseable {
     }
   }
 
+  void start() throws IOException {
+    server.start();
+    RatisTimeout.ignorePauses(server);
+  }
+
   /** Lets it lead, now that whoever hears of that can find this member. */
   synchronized void begin() {
     begun = true;
@@ -243,12 +268,7 @@ public final class Member implements AutoCloseable {
     LeaderTerm held = leaderTerm;
     if (held != null && (!leads || held.term() != term || held.isOver())) {
       leaderTerm = null;
-      held.end(
-          !isHealthy()
-              ? "it is stopping"
-              : term > held.term()
-                  ? "a later term has begun"
-                  : "it heard no majority, or was paused");
+      held.end(whyItEnds(held));
       leadership.lost();
     }
     if (leads && begun && term > lastTermLed) {
@@ -263,6 +283,20 @@ public final class Member implements AutoCloseable {
       machines.beginLeading(term);
       leadership.gained(term);
     }
+  }
+
+  private String whyItEnds(LeaderTerm held) {
+    if (!isHealthy()) {
+      return "it is stopping";
+    }
+    // Ratis steps down a moment before it takes up the term of a candidate.
+    boolean isDeposed = term() > held.term() || !hearsNoFollowerFor(timeout.longestUsualMs());
+    return isDeposed ? "a later term has begun" : "it heard no majority";
+  }
+
+  /** Whether it leads, and both followers have been silent for so long. */
+  boolean hearsNoFollowerFor(long millis) {
+    return !senders.isEmpty() && senders.values().stream().allMatch(it -> it.silentMs() > millis);
   }
 
   /** See {@link Leadership#isCatchingUp}. */
@@ -285,6 +319,8 @@ public final class Member implements AutoCloseable {
   /** Gives up the lead, to that seat or to whoever wins the election. */
   void handOver(OptionalInt seat) throws IOException {
     RaftPeerId heir = seat.isPresent() ? Peers.id(seat.getAsInt()) : null;
+    timeout.allowForSlowFollowers(Duration.ZERO);
+    seat.ifPresent(to -> leaderTerm().ifPresent(held -> held.noteHandingTo(to)));
     server.transferLeadership(
         new TransferLeadershipRequest(
             ClientId.emptyClientId(),

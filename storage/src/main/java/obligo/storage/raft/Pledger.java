@@ -31,6 +31,7 @@ final class Pledger {
   private final HeldPledges held;
   private final Supplier<Optional<Member>> member;
   private final Set<Integer> beingAsked = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> withoutPulse = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Long> absentSinceNanos = new ConcurrentHashMap<>();
   private volatile @Nullable Pledge pledge;
   private volatile boolean isWitnessGivenUp;
@@ -62,23 +63,46 @@ final class Pledger {
     if (beingAsked.add(seat)) {
       Thread.startVirtualThread(
           () -> {
-            long askedNanos = System.nanoTime();
             try {
-              if (answers(seat)) {
-                absentSinceNanos.remove(seat);
-                withdraw(seat);
-              } else if (System.nanoTime() - absentSinceNanos.computeIfAbsent(seat, _ -> askedNanos)
-                      > LONG_ABSENCE.toNanos()
-                  || peers.shuns(seat)
-                  || held.has(peers.thirdSeat(seat))) {
-                make(seat);
-              }
+              look(seat);
             } catch (IOException | RuntimeException e) {
               LOG.debug("{} will look at seat {} again", peers, seat, e);
             } finally {
               beingAsked.remove(seat);
             }
           });
+    }
+  }
+
+  /**
+   * One that has just come back has a backlog of requests, and is slow to give its standing. So its
+   * absence ends with its first pulse, and begins anew if that is all it gives, as with a hung
+   * disk.
+   */
+  private void look(int seat) throws IOException {
+    long askedNanos = System.nanoTime();
+    boolean hasPulse = hasPulse(seat);
+    if (!hasPulse) {
+      withoutPulse.add(seat);
+    }
+    if (hasPulse && (withoutPulse.remove(seat) || answers(seat))) {
+      absentSinceNanos.remove(seat);
+      withdraw(seat);
+    } else if (System.nanoTime() - absentSinceNanos.computeIfAbsent(seat, _ -> askedNanos)
+            > LONG_ABSENCE.toNanos()
+        || peers.shuns(seat)
+        || (!hasPulse && held.has(peers.thirdSeat(seat)))) {
+      make(seat);
+    }
+  }
+
+  private boolean hasPulse(int seat) {
+    try {
+      var _ = peers.detector().ask(seat);
+      return true;
+    } catch (IOException _) {
+      // Its silence is the answer.
+      return false;
     }
   }
 

@@ -33,7 +33,7 @@ final class RatisCache {
       field.setAccessible(true);
       return field.get(owner);
     } catch (ReflectiveOperationException e) {
-      throw new LinkageError("this version of Ratis evicts its cache in another way", e);
+      throw new LinkageError("this version of Ratis has no field " + name, e);
     }
   }
 }

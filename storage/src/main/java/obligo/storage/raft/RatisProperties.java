@@ -16,8 +16,6 @@ import org.apache.ratis.util.TimeDuration;
 
 /** Where Ratis's defaults, which suit a few large servers, do not suit many small ones. */
 final class RatisProperties {
-  private static final TimeDuration NEVER = TimeDuration.valueOf(10_000, TimeUnit.DAYS);
-
   private RatisProperties() {}
 
   static RaftProperties of(Settings settings, Path directory, boolean alone) {
@@ -39,10 +37,8 @@ final class RatisProperties {
       Rpc.setFirstElectionTimeoutMin(properties, millis(10));
       Rpc.setFirstElectionTimeoutMax(properties, millis(20));
     }
-    // Both the pause after which a leader steps down, and how long it then stays out of elections.
-    LeaderElection.setLeaderStepDownWaitTime(properties, alone ? NEVER : millis(timeoutMs * 2));
-    // By default a server that was paused for a minute shuts down.
-    RaftServerConfigKeys.setCloseThreshold(properties, NEVER);
+    // How long a leader that has heard no majority stays out of elections.
+    LeaderElection.setLeaderStepDownWaitTime(properties, millis(timeoutMs * 2));
     RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(1_000));
   }
 

@@ -4,14 +4,16 @@ import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.server.DivisionProperties;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.util.JvmPauseMonitor;
 import org.apache.ratis.util.TimeDuration;
 
 /**
  * Lengthens the time for which Ratis waits for votes, and a leader for a majority, while disks are
- * slow. Voters and followers sync before they answer, so with a fixed time every election would be
- * given up just before it was won. Ratis has no way to change the time of a running server, and a
- * restart would wait at the {@link RecoveryBarrier}, so this sets the field. No answer's safety
- * rests on it.
+ * slow, and for a leader whose followers may be. Voters and followers sync before they answer, so
+ * with a fixed time every election would be given up just before it was won. Ratis has no way to
+ * change the time of a running server, and a restart would wait at the {@link RecoveryBarrier}, so
+ * this sets the field. No answer's safety rests on it.
  */
 final class RatisTimeout {
   private static final Duration VOTE_REMEMBERED = Duration.ofMinutes(1);
@@ -26,6 +28,8 @@ final class RatisTimeout {
   private Duration slowVote = Duration.ZERO;
   private long slowVoteAtNanos;
   private Duration slowSync = Duration.ZERO;
+  private Duration forSlowFollowers = Duration.ZERO;
+  private volatile long extraMs;
 
   RatisTimeout(DivisionProperties properties) {
     this.properties = properties;
@@ -48,15 +52,35 @@ final class RatisTimeout {
       slowVote = Duration.ZERO;
     }
     long voteMs = Math.max(slowVote.toMillis(), SYNCS_IN_A_VOTE * slowSync.toMillis());
-    long wantedMs = usual.toMillis() + Math.min(VOTES_IN_TIMEOUT * voteMs, MOST_EXTRA.toMillis());
+    extraMs = Math.min(VOTES_IN_TIMEOUT * voteMs, MOST_EXTRA.toMillis());
+    long wantedMs = longestUsualMs() + forSlowFollowers.toMillis();
     if (wantedMs != properties.maxRpcTimeoutMs()) {
       set(wantedMs);
     }
   }
 
-  /** By how much it is longer than usual now. */
+  /** Only while it leads, or its elections would be slow. {@link Succession} does not wait so. */
+  synchronized void allowForSlowFollowers(Duration extra) {
+    forSlowFollowers = extra;
+    review(slowSync);
+  }
+
+  /** By how much slow disks lengthen it now. */
   long extraMs() {
-    return properties.maxRpcTimeoutMs() - usual.toMillis();
+    return extraMs;
+  }
+
+  /** With no allowance for slow followers. */
+  long longestUsualMs() {
+    return usual.toMillis() + extraMs;
+  }
+
+  /**
+   * Ratis would have a leader step down after a pause, though its followers have waited for it. Its
+   * one setting for that also keeps a former leader out of elections for as long.
+   */
+  static void ignorePauses(RaftServer server) {
+    ((JvmPauseMonitor) RatisCache.field(server, "pauseMonitor")).stop();
   }
 
   private void set(long millis) {

@@ -30,6 +30,8 @@ public final class Replica implements AutoCloseable {
   private static final ReplicaStatus DOWN =
       new ReplicaStatus(Phase.DOWN, 0, OptionalInt.empty(), -1);
   private static final int MAX_WAITING_REQUESTS = 16;
+  private static final int RETIRING_POLL_MS = 10;
+  private static final int LOOKS_FOR_AN_HEIR = 20;
 
   private final Peers peers;
   private final ReplicaFolder disk;
@@ -143,6 +145,28 @@ public final class Replica implements AutoCloseable {
     return peers.alone() || new Departure(this).run(patience);
   }
 
+  /**
+   * Hands over its lead, if it has one and another seat is fit for it, and takes none back. It is
+   * about to stop, and would otherwise be missed only after an election timeout. Returns false if
+   * there was nothing to do, and otherwise once the other leads, unless it is interrupted.
+   */
+  public boolean retire() throws InterruptedException {
+    boolean handsOver = supervisor.retire();
+    // A follower of a busy leader is often a few entries short of being fit.
+    for (int look = 0; look < LOOKS_FOR_AN_HEIR && !handsOver && leaderTerm().isPresent(); look++) {
+      Thread.sleep(RETIRING_POLL_MS);
+      handsOver = supervisor.retire();
+    }
+    while (handsOver && !followsAnother()) {
+      Thread.sleep(RETIRING_POLL_MS);
+    }
+    return handsOver;
+  }
+
+  private boolean followsAnother() {
+    return status().leaderSeat().orElse(peers.seat()) != peers.seat();
+  }
+
   /** Takes a departure back, or takes it up again after a restart. */
   public void setAside(boolean aside) {
     if (!peers.alone()) {
@@ -184,6 +208,10 @@ public final class Replica implements AutoCloseable {
       return CompletableFuture.completedFuture(supervisor.heldPledges().serve(sender, request));
     }
     Member member = supervisor.member().orElseThrow(this::down);
+    if (call == Peers.Call.PULSE) {
+      long termLed = peers.blocks(Peers.Call.APPEND, sender) ? 0 : member.termLed();
+      return CompletableFuture.completedFuture(peers.detector().serve(sender, request, termLed));
+    }
     if (call == Peers.Call.BARRIER) {
       return serveBarrier(member, sender);
     }
@@ -232,7 +260,7 @@ public final class Replica implements AutoCloseable {
           out.writeBytes(new byte[0]);
         }
       }
-      case BARRIER, FRONTIER, STORE, SHELF, PLEDGE ->
+      case BARRIER, FRONTIER, STORE, SHELF, PLEDGE, PULSE ->
           throw new IllegalArgumentException(call + " is not answered on this thread");
     }
     return out.toByteArray();

@@ -110,6 +110,12 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
     isLeaving = leaving;
   }
 
+  /** Returns whether it has begun to hand over a lead. */
+  boolean retire() {
+    isLeaving = true;
+    return member().filter(succession::handToAnyFit).isPresent();
+  }
+
   /** A follower is fetching the snapshot. Nothing else reads it while the replica runs. */
   void checkSnapshotSoon() {
     isSnapshotWanted.set(true);
@@ -185,6 +191,7 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
 
   private void watch() {
     while (!isClosing()) {
+      peers.detector().review();
       member().ifPresent(this::stepDownIfStuck);
       pause(roundNanos());
     }
@@ -208,7 +215,7 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
     while (!isClosing()) {
       Optional<Snapshot> fetched;
       try (Member started = create(members, barrier)) {
-        started.server().start();
+        started.start();
         disk.confirmStart(started.term());
         RatisCache.allowEviction(started.log());
         measureRoom();
@@ -242,7 +249,7 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
     Purger purger = new Purger(running, peers, disk);
     while (!isClosing()) {
       running.checkHealth();
-      allowForSlowDisks(running);
+      allowForSlowness(running);
       measureRoom();
       absences.review(running.status());
       askAround(running);
@@ -272,9 +279,10 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
     }
   }
 
-  private void allowForSlowDisks(Member running) {
+  private void allowForSlowness(Member running) {
     running.timeout().review(slowSync.get().orElse(Duration.ZERO));
-    peers.allowExtra(running.timeout().extraMs());
+    long forSlowdownMs = (peers.detector().slowdown() - 1) * settings.electionTimeout().toMillis();
+    peers.allowExtra(running.timeout().extraMs() + forSlowdownMs);
   }
 
   private void measureRoom() {

@@ -2,16 +2,17 @@ package obligo.storage.raft;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import obligo.storage.ReplicaStatus.Phase;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when a leader gives up its lead: when it is stuck or its disk is unfit, or seat 0 is fit
- * again.
+ * Decides when a leader gives up its lead: when it is stuck, cut off, unfit or about to stop, or
+ * when seat 0 is fit again, is warm and has room.
  */
 final class Succession {
   private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
@@ -22,10 +23,15 @@ final class Succession {
 
   private static final int MAX_LAG_ENTRIES = 8;
 
+  /** Two processes on machines that are equally full can differ by half of this. */
+  private static final int FAR_LESS = 4;
+
   private final Peers peers;
   private final long steadyNanos;
   private final long catchingUpNanos;
   private final Stall stall = new Stall(System.nanoTime());
+  private long termLed;
+  private long leadsSinceNanos;
 
   Succession(Peers peers, Duration electionTimeout) {
     this.peers = peers;
@@ -36,9 +42,15 @@ final class Succession {
   /** It touches no file, and has a thread to itself, so it goes on while the disk hangs. */
   void stepDownIfStuck(Member member) throws IOException {
     Optional<LeaderTerm> leaderTerm = member.leaderTerm();
-    boolean isStuck = isStuck(member, leaderTerm);
+    member
+        .timeout()
+        .allowForSlowFollowers(
+            member.termLed() == 0 ? Duration.ZERO : peers.detector().longestSilence());
+    boolean isCutOff = isCutOff(member);
+    boolean isStuck = isStuck(member, leaderTerm) || isCutOff;
     if (isStuck) {
-      leaderTerm.ifPresent(held -> held.end("it commits nothing"));
+      leaderTerm.ifPresent(
+          held -> held.end(isCutOff ? "it heard no majority" : "it commits nothing"));
     }
     member.reviewLeadership();
     if (member.leadsInVain() || (isStuck && member.awaitsItsFirstEntry())) {
@@ -49,15 +61,24 @@ final class Succession {
   void review(Member member, boolean fitToLead) {
     member.reviewLeadership();
     long ledNanos = member.leaderTerm().map(LeaderTerm::ageNanos).orElse(0L);
-    try {
-      if (!fitToLead) {
-        handToFirstFit(member, peers.others(), 0);
-      } else if (peers.seat() != 0 && isTimeToHandBack(ledNanos, member.isHostCatchingUp())) {
-        handToFirstFit(member, List.of(0), steadyNanos);
-      }
-    } catch (IOException e) {
-      LOG.debug("{} could not hand over", peers, e);
+    if (!fitToLead) {
+      boolean _ = handToAnyFit(member);
+    } else if (peers.seat() != 0 && isTimeToHandBack(ledNanos, member.isHostCatchingUp())) {
+      boolean _ = handTo(member, 0, steadyNanos, heir -> isWorthHandingBack(heir, ledNanos));
     }
+  }
+
+  /** Returns whether a handover has begun. A seat that is warm and has room comes first. */
+  boolean handToAnyFit(Member member) {
+    return Stream.<Predicate<Pulse>>of(heir -> heir.isWarm() && heir.hasRoom(), _ -> true)
+        .anyMatch(willDo -> peers.others().stream().anyMatch(it -> handTo(member, it, 0, willDo)));
+  }
+
+  /** A handover costs a replay, which must not fall to a process that is slower than this one. */
+  boolean isWorthHandingBack(Pulse heir, long ledNanos) {
+    boolean isFarLessStarved =
+        ledNanos > catchingUpNanos && FAR_LESS * heir.slowdown() <= peers.detector().ownSlowdown();
+    return heir.isWarm() && (heir.hasRoom() || isFarLessStarved);
   }
 
   /** Whether a stand-in that has led for so long gives the lead back, if seat 0 is fit. */
@@ -77,20 +98,37 @@ final class Succession {
     return !peers.alone() && Duration.ofNanos(stuckNanos).toMillis() > peers.patienceMs();
   }
 
-  private void handToFirstFit(Member member, List<Integer> seats, long forNanos)
-      throws IOException {
-    for (int seat : seats) {
-      if (isFit(member, seat, forNanos)) {
-        LOG.info("{} hands the lead to seat {}", peers, seat);
-        member.handOver(OptionalInt.of(seat));
-        return;
-      }
+  private boolean isCutOff(Member member) {
+    long usualMs = member.timeout().longestUsualMs();
+    long term = member.termLed();
+    if (term != termLed) {
+      termLed = term;
+      leadsSinceNanos = System.nanoTime();
     }
+    return term != 0
+        && Duration.ofNanos(System.nanoTime() - leadsSinceNanos).toMillis() > usualMs
+        && member.hearsNoFollowerFor(usualMs)
+        && peers.others().stream().noneMatch(seat -> peers.detector().isThere(seat, _ -> true));
   }
 
-  private boolean isFit(Member member, int seat, long forNanos) throws IOException {
+  private boolean handTo(Member member, int seat, long steadyForNanos, Predicate<Pulse> willDo) {
+    try {
+      if (isFit(member, seat, steadyForNanos, willDo)) {
+        LOG.info("{} hands the lead to seat {}", peers, seat);
+        member.handOver(OptionalInt.of(seat));
+        return true;
+      }
+    } catch (IOException e) {
+      LOG.debug("{} could not hand over to seat {}", peers, seat, e);
+    }
+    return false;
+  }
+
+  private boolean isFit(Member member, int seat, long forNanos, Predicate<Pulse> willDo)
+      throws IOException {
     if (member.leaderTerm().isEmpty()
-        || member.senderTo(seat).filter(sender -> sender.isSteadyFor(forNanos)).isEmpty()) {
+        || member.senderTo(seat).filter(sender -> sender.isSteadyFor(forNanos)).isEmpty()
+        || !willDo.test(peers.detector().ask(seat))) {
       return false;
     }
     long applied = member.applied().getIndex();

@@ -1,0 +1,48 @@
+# Leaders under overload
+
+**Problem.** With no fault at all, an unseen workload on 40 full machines made 678 changes of leader. Each discards a monitor, whose successor replays the journal on another full machine, so trouble fed on itself.
+Of those, 420 were elections after a silence, all of leaders in processes under `nice -n 5`, whose replication threads waited nine seconds for each that they ran. Another 219 were hand-backs, 116 of them within 10 s.
+
+It shows on one machine too. `tools/measure-recovery RUN --nodes 12 --rate 60000 --faults hogs:50@35 --until 120` has 17 cold processes on four cores, and adds 40 busy loops for 50 s. One run each, and no verdict was wrong.
+
+| | changes of leader | delay: median; worst | acknowledgements, p99 | on time after the loops end |
+| --- | --- | --- | --- | --- |
+| `dacec842` | 74 | 48; 106 s | 42 s | not in the 35 s that were left |
+| with all that is below | **0** | 8; 37 s | 14 s | 28 s |
+
+Memory stayed within 4% of its start. The changes were not measured apart.
+
+## Telling a starved leader from a dead one
+
+| option | why or why not |
+| --- | --- |
+| a longer timeout for everybody | every lost machine would cost that much |
+| a timeout that learns from the gaps between heartbeats | under overload a machine that is cut off would cost as much as the longest gap, and a pause would teach it to wait for the next pause |
+| heartbeats from a thread of their own | kept, as the pulse below, but not enough: a collection stops every thread, and takes ten times as long on a full machine |
+| a higher priority for that thread | needs privileges, and has the same flaw |
+| **ask the leader's kernel** | chosen. It acknowledges a TCP segment however starved the process is. A machine that is cut off does not, and a process that was killed closes the connection |
+
+A follower that has heard nothing for 400 ms sends a **pulse**, which the leader answers on its network thread. If no answer comes in 250 ms, `TCP_INFO` says whether the machine has acknowledged it.
+If not, the follower stands at 650 ms as before, whatever the load. If so, it waits for 600 ms times the **slowdown**: one more than the time that a process's threads waited for a core over the time that they ran, in its worst of the last ten seconds.
+That is at least 2 and at most 25. A process tells its peers of it while it can. A frozen process gathers no waiting, so a pause does not look like starvation.
+
+**The price:** a process that is frozen on a machine that runs is replaced after 1.2 s and not 0.65, and after up to 15 s if that machine was full.
+
+Four more things ended a lead, and each now allows for the slowdown:
+
+- Ratis steps down after 900 ms without a majority. It now waits as long as followers do, and `Succession` steps down at 900 ms if neither follower's machine is there.
+- Ratis steps down after a pause of 1.2 s. Its one setting for that also keeps a former leader out of elections, so we stop its pause monitor.
+- A leader that commits nothing for 3 s steps down, and a call gives up after as long.
+- A sync of 100 ms counts as a slow disk, but on a full machine much of that is waiting for a core.
+
+`nice` is gone. It [had shown no gain](irregular-workloads-on-machines.md), and it slowed the followers and stand-ins of the very nodes that it was to favour.
+
+## Handing back, and stopping
+
+The lead goes back to seat 0 only if that is warm and its slowdown is at most 3, or after a minute a quarter of the stand-in's.
+A restart used to skip the warm-up, since its replica sets await it. It still serves at once, and now warms up in the background, pausing while it has no room. If it has to lead meanwhile, real work warms it instead.
+Warming up before serving was rejected: its sets would have two copies for a minute longer.
+
+A process that is asked to stop first hands over what it leads, to a warm seat if there is one.
+
+The log used to say "it heard no majority" of most handovers, since Ratis steps down a moment before it takes up the new term.

@@ -1,0 +1,61 @@
+package obligo.node.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CoreWaitsTest {
+  @TempDir Path threads;
+
+  @Test
+  void oneBadSecondCountsAtOnceForTheWorstAndIsForgottenAfterTen() throws IOException {
+    var waits = new CoreWaits(threads);
+    count("1", 500, 100);
+    waits.sample();
+    waits.sample();
+    assertThat(waits.worstSlowdown()).isEqualTo(1);
+
+    count("1", 550, 600);
+    count("2", 50, 400);
+    waits.sample();
+    assertThat(waits.worstSlowdown()).isEqualTo(10);
+    assertThat(waits.usualSlowdown()).isEqualTo(1);
+
+    for (int second = 0; second < 10; second++) {
+      waits.sample();
+    }
+    assertThat(waits.worstSlowdown()).isEqualTo(1);
+  }
+
+  @Test
+  void aProcessThatHardlyRunsIsNotStarved() throws IOException {
+    var waits = new CoreWaits(threads);
+    count("1", 1, 15);
+    waits.sample();
+
+    assertThat(waits.worstSlowdown()).isEqualTo(1);
+  }
+
+  @Test
+  void starvationIsATroubleOnlyWhereSomethingIsLate() {
+    var silent = List.of(new ProcessReport.Replica("a", 0, 0, "leading", 1, null, null, Map.of()));
+    var idle = List.of(new ProcessReport.Replica("a", 0, 1, "following", 1, null, null, Map.of()));
+
+    assertThat(Diagnosis.ofCores("p", 5, silent, 100).map(Trouble::cause))
+        .hasValue("short_of_cores");
+    assertThat(Diagnosis.ofCores("p", 1, silent, 100)).isEmpty();
+    assertThat(Diagnosis.ofCores("p", 5, idle, 100)).isEmpty();
+  }
+
+  private void count(String thread, long ranMs, long waitedMs) throws IOException {
+    Files.writeString(
+        Files.createDirectories(threads.resolve(thread)).resolve("schedstat"),
+        "%d %d 7%n".formatted(ranMs * 1_000_000, waitedMs * 1_000_000));
+  }
+}

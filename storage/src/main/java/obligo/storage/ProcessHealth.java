@@ -1,0 +1,31 @@
+package obligo.storage;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What a store needs in order to tell a slow process from a dead one, and to choose who leads. No
+ * answer's safety rests on it. The defaults are those of a process that knows nothing of this. No
+ * method may block.
+ */
+public interface ProcessHealth {
+  ProcessHealth UNKNOWN = new ProcessHealth() {};
+
+  /** How many times longer this process's work has lately taken for want of a core. At least 1. */
+  default int slowdown() {
+    return 1;
+  }
+
+  /** Whether its code is compiled, so that it could take over a monitor under load. */
+  default boolean isWarm() {
+    return true;
+  }
+
+  /**
+   * Whether another process's machine acknowledges, within that time, what was last sent to it. Its
+   * kernel does so however short of time the process is.
+   */
+  default CompletableFuture<Boolean> isAcknowledgedBy(String process, Duration within) {
+    return CompletableFuture.completedFuture(false);
+  }
+}

@@ -1,0 +1,103 @@
+package obligo.storage.raft;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.storage.ProcessHealth;
+
+/**
+ * Tells a seat that is slow from one that is gone. A process that was killed closes its connection,
+ * and a machine that is cut off acknowledges nothing, whatever the load. Only if its machine
+ * acknowledges is a silent seat given longer, by as much as either process is slowed down. The
+ * reasons are in journal/leaders-under-overload.md.
+ */
+final class FailureDetector {
+  /** Overload takes a moment to be measured, and a long collection comes with no warning. */
+  private static final int LEAST_STRETCH = 2;
+
+  private static final int TIMEOUTS_BETWEEN_PULSES = 2;
+
+  private final Peers peers;
+  private final ProcessHealth health;
+  private final Duration timeout;
+  private final Map<Integer, Integer> slowdowns = new ConcurrentHashMap<>();
+  private int toldSlowdown = 1;
+  private long toldNanos = System.nanoTime();
+
+  FailureDetector(Peers peers, ProcessHealth health, Duration electionTimeout) {
+    this.peers = peers;
+    this.health = health;
+    this.timeout = electionTimeout;
+  }
+
+  /** The longest that {@link #isThere} waits: for a round trip and a delayed acknowledgement. */
+  Duration probeTime() {
+    return timeout.multipliedBy(5).dividedBy(12);
+  }
+
+  /** That of the slowest process of the group, as far as is known. */
+  int slowdown() {
+    return slowdowns.values().stream().reduce(ownSlowdown(), Math::max);
+  }
+
+  int ownSlowdown() {
+    return Math.min(health.slowdown(), Pulse.MOST_SLOWDOWN);
+  }
+
+  /** For how long a seat that {@link #isThere} may be silent. */
+  Duration longestSilence() {
+    return timeout.multipliedBy(Math.max(LEAST_STRETCH, slowdown()));
+  }
+
+  /** Keeps the others told while anybody is slowed down, since later it may be unable to. */
+  void review() {
+    boolean isDue = System.nanoTime() - toldNanos > TIMEOUTS_BETWEEN_PULSES * timeout.toNanos();
+    if (ownSlowdown() > toldSlowdown || (isDue && Math.max(toldSlowdown, slowdown()) > 1)) {
+      toldNanos = System.nanoTime();
+      toldSlowdown = ownSlowdown();
+      for (int seat : peers.others()) {
+        var _ = send(seat).thenAccept(reply -> note(seat, reply));
+      }
+    }
+  }
+
+  Pulse ask(int seat) throws IOException {
+    return peers.await(seat, send(seat), reply -> note(seat, reply));
+  }
+
+  /** Whether the seat gives an answer that will do, or gives none while its machine does. */
+  boolean isThere(int seat, Predicate<Pulse> willDo) {
+    CompletableFuture<Boolean> answer = send(seat).thenApply(it -> willDo.test(note(seat, it)));
+    return answer
+        .applyToEither(
+            health.isAcknowledgedBy(peers.group().seats().get(seat), probeTime()), it -> it)
+        .exceptionally(_ -> false)
+        .join();
+  }
+
+  byte[] serve(int sender, ByteReader request, long termLed) {
+    var _ = note(sender, request);
+    ByteWriter out = new ByteWriter(16);
+    own(termLed).write(out);
+    return out.toByteArray();
+  }
+
+  private CompletableFuture<ByteReader> send(int seat) {
+    return peers.send(seat, Peers.Call.PULSE, own(0)::write);
+  }
+
+  private Pulse own(long termLed) {
+    return new Pulse(ownSlowdown(), health.isWarm(), termLed);
+  }
+
+  private Pulse note(int seat, ByteReader message) {
+    Pulse pulse = Pulse.read(message);
+    slowdowns.put(seat, pulse.slowdown());
+    return pulse;
+  }
+}

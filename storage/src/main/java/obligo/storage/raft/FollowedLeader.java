@@ -1,0 +1,49 @@
+package obligo.storage.raft;
+
+import java.util.OptionalInt;
+
+/**
+ * The leader that a replica last heard from. Ratis forgets its leader whenever its own timer runs
+ * out, even if no election follows.
+ */
+final class FollowedLeader {
+  private record Leader(int seat, long term, long appends, boolean isGone) {}
+
+  private final FailureDetector detector;
+  private volatile Leader last = new Leader(0, -1, 0, true);
+
+  FollowedLeader(FailureDetector detector) {
+    this.detector = detector;
+  }
+
+  synchronized void note(int seat, long term) {
+    last = new Leader(seat, term, last.appends + 1, false);
+  }
+
+  OptionalInt seatIn(long term) {
+    Leader leader = last;
+    return leader.term == term ? OptionalInt.of(leader.seat) : OptionalInt.empty();
+  }
+
+  /**
+   * Whether the leader of that term should be waited for after such a silence. Finding out takes up
+   * to {@link FailureDetector#probeTime}, and a no stands until the leader is heard again.
+   */
+  boolean isMerelySlow(long term, long silenceNanos) {
+    Leader leader = last;
+    if (leader.isGone
+        || leader.term != term
+        || silenceNanos > detector.longestSilence().toNanos()) {
+      return false;
+    }
+    return detector.isThere(leader.seat, pulse -> pulse.termLed() == term) || !giveUpOn(leader);
+  }
+
+  /** Returns false if it has been heard meanwhile. */
+  private synchronized boolean giveUpOn(Leader leader) {
+    if (last.appends == leader.appends) {
+      last = new Leader(leader.seat, leader.term, leader.appends, true);
+    }
+    return last.isGone;
+  }
+}

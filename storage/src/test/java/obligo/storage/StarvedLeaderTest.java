@@ -1,0 +1,118 @@
+package obligo.storage;
+
+import static obligo.storage.Cluster.await;
+import static obligo.storage.Journals.assertHolds;
+import static obligo.storage.Journals.feed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Who leads when processes are short of processor time, cold or about to stop. */
+class StarvedLeaderTest {
+  /** Eight election timeouts, and a third of what a slowdown of 25 allows. */
+  private static final Duration LONG_SILENCE = Duration.ofMillis(1200);
+
+  /** Twice the time for which seat 0 must have kept up. */
+  private static final Duration TIME_TO_HAND_BACK = Duration.ofMillis(2400);
+
+  private Cluster<Journal> cluster;
+
+  @BeforeEach
+  void start(@TempDir Path root) {
+    cluster = Journals.cluster(root, 3).startAll();
+    await("seat 0 leads", () -> cluster.termLed(0) > 0);
+    feed(cluster, 0, 2);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aStarvedLeaderKeepsItsLeadThroughALongSilence() throws InterruptedException {
+    starveSeatZero();
+    long term = cluster.termLed(0);
+
+    var stall = cluster.stall(0);
+    Thread.sleep(LONG_SILENCE);
+    stall.complete(null);
+
+    feed(cluster, 2, 4);
+    assertThat(cluster.termLed(0)).isEqualTo(term);
+  }
+
+  @Test
+  void oneThatHangsForGoodIsStillReplaced() {
+    cluster.slowdowns.put(0, 4);
+
+    var _ = cluster.stall(0);
+
+    await("another seat leads", () -> cluster.termLed(1) + cluster.termLed(2) > 0);
+  }
+
+  @Test
+  void aStarvedLeaderThatIsCutOffStepsDownAndIsReplaced() throws InterruptedException {
+    starveSeatZero();
+
+    cluster.cutOff(0);
+
+    await("it steps down", () -> cluster.termLed(0) == 0);
+    feed(cluster, 2, 4);
+    assertHolds(cluster, cluster.leader(), 0, 4);
+  }
+
+  @Test
+  void theLeadGoesBackOnlyToAProcessThatIsWarmAndHasRoom() throws InterruptedException {
+    cluster.kill(0);
+    feed(cluster, 2, 4);
+
+    cluster.cold.add(0);
+    cluster.start(0);
+    await("seat 0 has caught up", () -> cluster.at(0).status().serving());
+    Thread.sleep(TIME_TO_HAND_BACK);
+    assertThat(cluster.leader()).isNotZero();
+
+    cluster.slowdowns.put(0, 4);
+    cluster.cold.clear();
+    Thread.sleep(TIME_TO_HAND_BACK.dividedBy(4));
+    assertThat(cluster.leader()).isNotZero();
+
+    cluster.slowdowns.clear();
+    await("seat 0 leads again", () -> cluster.leader() == 0);
+  }
+
+  @Test
+  void aProcessThatIsAboutToStopHandsOverToAWarmOneFirst() throws InterruptedException {
+    cluster.cold.add(1);
+    await(
+        "it has handed over",
+        () -> {
+          retire(0);
+          return cluster.termLed(0) == 0;
+        });
+
+    assertThat(cluster.leader()).isEqualTo(2);
+    assertHolds(cluster, 2, 0, 2);
+  }
+
+  private void retire(int seat) {
+    try {
+      cluster.store(seat).retire(Cluster.PATIENCE);
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private void starveSeatZero() throws InterruptedException {
+    cluster.slowdowns.put(0, 25);
+    // It tells the others in its next round, and each allows for that in its own.
+    Thread.sleep(LONG_SILENCE.dividedBy(2));
+    await("seat 0 leads", () -> cluster.termLed(0) > 0);
+  }
+}
