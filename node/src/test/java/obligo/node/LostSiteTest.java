@@ -316,6 +316,74 @@ class LostSiteTest {
     }
   }
 
+  /** The order's row, and the light's last change, are older than the survivor's first epoch. */
+  @Test
+  void aSurvivingCopyDecidesWhatWasOpenOrStoredAndWhatLooksBack() throws IOException {
+    String rules =
+        RULES
+            + """
+            event order(id: int)
+            event bill(id: int)
+            event fill(id: int)
+            event lit(id: int)
+            event dark(id: int)
+            event look(id: int)
+            state light(id) from lit to dark
+            rule filled on o: order at b expect eventually[0,30d] fill(id == o.id) at c
+            rule billed on o: bill at b expect eventually[0,9] fill(id == o.id) at c
+            rule seen on l: look at c expect light(id == l.id) at b
+            """;
+    var seats = Map.of("a", WEST, "b", List.of("b", "a", "c"));
+    try (LocalServers cluster =
+        inThreeSites(new LocalServers(folder, Settings.DEFAULT, rules), seats).startAll()) {
+      String first =
+          "{'node':'b','epoch':0,'events':[{'type':'order','id':1},{'type':'order','id':2},{'type':'lit','id':1}]}";
+      save(cluster, first);
+      save(cluster, "{'node':'a','epoch':0}");
+      save(cluster, "{'node':'c','epoch':0}");
+      Await.until(
+          "the journal of b is trimmed",
+          () -> {
+            for (String node : List.of("a", "b", "c")) {
+              save(
+                  cluster,
+                  "{'node':'%s','epoch':%d,'through':%d}".formatted(node, epoch + 1, epoch + 20));
+            }
+            epoch += 20;
+            return cluster.postToLeader(first).body().contains("retention");
+          });
+      int last = epoch + 1;
+      cluster.stop("a"); // So the survivor has all that is saved.
+      save(
+          cluster,
+          "{'node':'b','epoch':%d,'events':[{'type':'bill','id':1},{'type':'ask','id':3},{'type':'reply','id':3}]}"
+              .formatted(last));
+      Await.until("the log has that epoch", () -> verdicts(cluster).size() == 1);
+      cluster.stopAtOnce(List.of("b", "log-0"));
+      loseTheWest(cluster);
+
+      save(
+          cluster,
+          "{'node':'c','epoch':%d,'events':[{'type':'fill','id':1},{'type':'ask','id':3},{'type':'look','id':1}]}"
+              .formatted(last));
+      Await.until("they are judged", () -> verdicts(cluster).size() >= 5);
+      replaceTheWest(cluster, 1);
+      var _ = positionOf(cluster, "b");
+      save(
+          cluster, "{'node':'c','epoch':%d,'events':[{'type':'fill','id':2}]}".formatted(last + 1));
+      Await.until("the successor judges the last", () -> verdicts(cluster).size() == 6);
+
+      assertThat(verdicts(cluster))
+          .containsExactlyInAnyOrder(
+              "b 0.0 met",
+              "b 0.1 met",
+              "b " + last + ".0 met",
+              "b " + last + ".1 met",
+              "c " + last + ".1 met",
+              "c " + last + ".2 met");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"seal", "more"})
   void aCloseThatOnlyASurvivingCopyHasIsKept(String end) throws IOException {

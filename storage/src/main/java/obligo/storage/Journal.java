@@ -49,12 +49,10 @@ public interface Journal {
   Optional<byte[]> sourcePositionAt(long epoch) throws IOException;
 
   /**
-   * For the only replica that is left, whose whole log the next leader will commit: its batches
-   * from that epoch on, one after another as they are stored. Once it has so many bytes, it stops
-   * at the end of an epoch. If it has closed, its last batches say so, however early that was. It
-   * waits for the disk.
+   * For the only replica that is left: answers a {@link obligo.storage.journal.SurvivorReader}. It
+   * waits for the disk, and the first call reads the whole log.
    */
-  byte[] survivingBatches(long fromEpoch, int enoughBytes) throws IOException;
+  byte[] answerAsSurvivor(byte[] question) throws IOException;
 
   /** As far as this replica has applied it. */
   Recovery recovery();

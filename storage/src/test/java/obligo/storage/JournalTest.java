@@ -33,6 +33,8 @@ import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Position;
 import obligo.model.SavedEpochs;
+import obligo.storage.journal.Frontier;
+import obligo.storage.journal.SurvivorReader;
 import obligo.storage.raft.Peers;
 import obligo.storage.raft.RatisClose;
 import obligo.storage.raft.RecoveryBarrier;
@@ -67,8 +69,9 @@ class JournalTest {
       var last = new Batch(0, 0, events(0, 3), Batch.End.SEAL, 0, false, true);
       assertThat(send(cluster, List.of(last))).isEqualTo(savedUpTo(1));
 
-      assertThat(cluster.at(0).survivingBatches(1, 100))
-          .isEqualTo(BatchBytes.stored(Journals.SCHEMA).encode(Batch.closing(last.next())));
+      var reader =
+          new SurvivorReader(cluster.at(0)::answerAsSurvivor, BatchBytes.stored(Journals.SCHEMA));
+      assertThat(reader.frontier()).isEqualTo(new Frontier(last.next(), true));
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import obligo.formats.BatchBytes;
 import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.Position;
@@ -24,6 +25,8 @@ import obligo.state.StateStore;
 import obligo.state.StoreClosed;
 import obligo.state.Table;
 import obligo.storage.journal.Frontier;
+import obligo.storage.journal.SurvivorReader;
+import obligo.storage.state.ScratchStore;
 import obligo.storage.state.StoreFolder;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -77,6 +80,21 @@ class ReplicatedStateStoreTest {
     Cluster.await("the deposed leader has the commit", () -> commitsAt(first) == 4);
     assertThatThrownBy(() -> deposed.get(Table.INSTANCES, key(3, 0)))
         .isInstanceOf(StoreClosed.class);
+  }
+
+  /** It has started again by itself, so only its log has the last commits. */
+  @Test
+  void theOnlyReplicaThatIsLeftGivesAStandInEveryRow() throws Exception {
+    start(3);
+    saveAndTrim();
+    save(3);
+    int last = cluster.leader();
+    cluster.killAll();
+    cluster.start(last);
+
+    Cluster.await("it answers", () -> survivingCommitsAt(last) >= 0);
+
+    assertThat(survivingCommitsAt(last)).isEqualTo(commits);
   }
 
   @ParameterizedTest
@@ -344,6 +362,16 @@ class ReplicatedStateStoreTest {
       return cluster.leader() == 0;
     } catch (UncheckedIOException | StoreClosed notYet) {
       return false;
+    }
+  }
+
+  private int survivingCommitsAt(int seat) {
+    try (var copy = new ScratchStore(root.resolve("stand-in"))) {
+      new SurvivorReader(cluster.at(seat)::answerAsSurvivor, BatchBytes.stored(Journals.SCHEMA))
+          .copyRowsTo(copy);
+      return commitsIn(copy.open(Runnable::run));
+    } catch (IOException starting) {
+      return -1;
     }
   }
 

@@ -3,29 +3,53 @@ package obligo.node.host;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import obligo.formats.BatchLimits;
 import obligo.model.Batch;
 import obligo.model.DelayedEvent;
 import obligo.model.Position;
 import obligo.model.SavedEpochs;
 import obligo.storage.journal.Batches;
+import obligo.storage.journal.Frontier;
+import obligo.storage.journal.SurvivorReader;
 
 /**
- * What a {@link StandIn}'s monitor reads: one gap, which grows, around any {@link SurvivingEpochs}.
- * It is kept nowhere.
+ * What a {@link StandIn}'s monitors read: the epochs of any {@link Survivor}, and then one gap,
+ * which grows. It is kept nowhere.
  */
 final class GapJournal implements SavedEpochs {
+  private final Survivor survivor;
+  private final Optional<SurvivorReader> copy;
   private final long first;
-  private final Inbox inbox;
+  private final Frontier saved;
+  private volatile Executor monitorThread = Runnable::run;
+  private volatile Runnable whenMore = () -> {};
   private volatile long next;
   private volatile boolean isClosed;
-  private volatile List<Batch> surviving = List.of();
-  private volatile long survivingFrom = Long.MAX_VALUE;
 
-  GapJournal(long firstEpoch, Inbox inbox) {
-    first = firstEpoch;
-    next = firstEpoch;
-    this.inbox = inbox;
+  GapJournal(long firstEpoch, Survivor survivor, Optional<SurvivorReader> copy) {
+    this.survivor = survivor;
+    this.copy = copy;
+    first = copy.map(SurvivorReader::first).orElse(firstEpoch);
+    saved = copy.map(SurvivorReader::frontier).orElse(Frontier.before(firstEpoch));
+    next = gapFrom();
+  }
+
+  /** Gives it to the next monitor. */
+  GapJournal readBy(Inbox inbox) {
+    monitorThread = inbox;
+    whenMore = inbox::wake;
+    return this;
+  }
+
+  /** How far the surviving copy reaches. */
+  Frontier saved() {
+    return saved;
+  }
+
+  /** The epoch after the survivor's last. If that was left open, it ends as a gap. */
+  long gapFrom() {
+    return saved.next().epoch() + Integer.signum(saved.next().offset());
   }
 
   private static Batch gap(long from, int offset, long through) {
@@ -45,37 +69,17 @@ final class GapJournal implements SavedEpochs {
     return batches;
   }
 
-  /**
-   * Takes the epochs of these batches from that one on, before it has grown. One that they leave
-   * open ends as a gap. Returns the epoch after them.
-   */
-  long take(List<Batch> batches, long from) {
-    List<Batch> whole = new ArrayList<>(batches);
-    if (whole.isEmpty()) {
-      return from;
-    }
-    Position end = whole.getLast().next();
-    if (end.offset() > 0) {
-      whole.add(gap(end.epoch(), end.offset(), end.epoch()));
-    }
-    long after = whole.getLast().next().epoch();
-    whole.removeIf(batch -> batch.epoch() >= after);
-    surviving = whole;
-    survivingFrom = from;
-    return Math.max(from, after);
-  }
-
   void growTo(long end) {
     if (end > next && !isClosed) {
       next = end;
-      inbox.wake();
+      whenMore.run();
     }
   }
 
   void close() {
     if (!isClosed) {
       isClosed = true;
-      inbox.wake();
+      whenMore.run();
     }
   }
 
@@ -96,30 +100,36 @@ final class GapJournal implements SavedEpochs {
 
   @Override
   public Batch read(long epoch) {
-    if (epoch < survivingFrom) {
-      return gap(epoch, 0, Math.min(next, survivingFrom) - 1);
+    if (epoch >= gapFrom()) {
+      return gap(epoch, 0, next - 1);
     }
-    List<Batch> saved = Batches.of(epoch, surviving);
-    return saved.isEmpty() ? gap(epoch, 0, next - 1) : Batches.join(epoch, saved);
+    List<Batch> batches = new ArrayList<>(survivor.batchesOf(copy.orElseThrow(), epoch));
+    Position end = batches.isEmpty() ? new Position(epoch, 0) : batches.getLast().next();
+    if (end.epoch() == epoch) {
+      batches.add(gap(epoch, end.offset(), epoch));
+    }
+    return Batches.join(epoch, batches);
   }
 
   @Override
   public List<DelayedEvent> delayedAfter(long epoch) {
-    return surviving.stream()
-        .filter(batch -> batch.epoch() > epoch && batch.epoch() >= survivingFrom)
-        .flatMap(batch -> batch.delayed().stream())
-        .toList();
+    return copy.map(it -> it.delayedAfter(epoch)).orElse(List.of());
   }
 
   @Override
   public Optional<byte[]> checkpoint() {
-    return Optional.empty();
+    return copy.flatMap(SurvivorReader::checkpoint);
+  }
+
+  @Override
+  public boolean mayCheckpointBeAhead() {
+    return copy.filter(SurvivorReader::mayCheckpointBeAhead).isPresent();
   }
 
   /** A successor needs none, since it makes the same of the gap. */
   @Override
   public void saveCheckpoint(byte[] checkpoint, Runnable whenSaved) {
-    inbox.execute(whenSaved);
+    monitorThread.execute(whenSaved);
   }
 
   @Override

@@ -25,6 +25,7 @@ import obligo.control.LostProcess;
 import obligo.engine.Tuning;
 import obligo.engine.heap.HeapShare;
 import obligo.engine.heap.ProcessHeap;
+import obligo.formats.Folders;
 import obligo.formats.PrivateFiles;
 import obligo.formats.UnreadableData;
 import obligo.language.RuleSet;
@@ -84,6 +85,7 @@ public final class Host implements AutoCloseable {
   private final CompletableFuture<BadInput> fatal = new CompletableFuture<>();
   private final Replacements replacements;
   private final LostProcesses lost;
+  private final SurvivorCalls survivors;
   private final RpcProtocol calls;
   private final ControlCalls control;
   private final IngestLease lease;
@@ -121,6 +123,7 @@ public final class Host implements AutoCloseable {
     sinks = new SinkReports(cluster.sources().sinks());
     replacements = new Replacements(identity, directory, fatal::complete);
     lost = new LostProcesses(directory, replacements);
+    survivors = new SurvivorCalls(this::journal, lost);
     Credentials credentials = new Credentials(identity, cluster.digestForPeers());
     keyring.onChange(credentials::use);
     boolean datagrams = directory.deployment().settings().datagrams();
@@ -256,6 +259,8 @@ public final class Host implements AutoCloseable {
         };
     openSeats();
     Tuning tuning = deployment.settings().tuning();
+    Path ofStandIns = folder.resolve("stand-ins");
+    deleteLeftovers(ofStandIns);
     standIns =
         new StandIns(
             cluster,
@@ -270,7 +275,12 @@ public final class Host implements AutoCloseable {
                     heap,
                     wires.computeIfAbsent(seat, packets::wire),
                     new JournalEnds(seat.participant(), cluster.seats(), lost, callsAndSelf),
-                    () -> new SurvivingEpochs(cluster, seat.participant(), lost, callsAndSelf)));
+                    new Survivor(
+                        cluster,
+                        seat.participant(),
+                        lost,
+                        callsAndSelf,
+                        ofStandIns.resolve("state-" + seat.participant()))));
     lost.names().forEach(opened::giveUpOn);
   }
 
@@ -296,6 +306,14 @@ public final class Host implements AutoCloseable {
 
   private void cannotRead(UnreadableData cause) {
     fatal.complete(new UnreadableData(name + " stops: " + cause.getMessage() + FolderClaim.ADVICE));
+  }
+
+  private static void deleteLeftovers(Path folder) {
+    try {
+      Folders.delete(folder);
+    } catch (IOException e) {
+      LOG.warn("Cannot delete {}, which nothing needs: {}", folder, e.toString());
+    }
   }
 
   /** The folder may be somebody else's work, as a mount point or a restored copy is. */
@@ -338,7 +356,7 @@ public final class Host implements AutoCloseable {
       case CLOSE_WITNESS ->
           CloseWitnesses.serve(
               caller, request, cluster.seats(), Path.of(directory.process(name).data()));
-      case SURVIVOR -> SurvivorCalls.serve(caller, request, this::journal, lost);
+      case SURVIVOR -> survivors.serve(caller, request);
     };
   }
 

@@ -151,9 +151,9 @@ public final class JournalReplica extends Replica {
     }
   }
 
-  /** See {@link Journal#survivingBatches}. */
-  byte[] survivingBatches(long fromEpoch, int enoughBytes) throws IOException {
-    return journal.survivingBatches(fromEpoch, enoughBytes);
+  /** See {@link Journal#answerAsSurvivor}. */
+  byte[] answerAsSurvivor(byte[] question) throws IOException {
+    return journal.answerAsSurvivor(question);
   }
 
   /** The control log has declared these events, which its monitor may not have heard. */

@@ -5,16 +5,15 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import obligo.engine.Tuning;
 import obligo.engine.heap.ProcessHeap;
 import obligo.language.Rulebook;
-import obligo.model.Batch;
 import obligo.model.Position;
 import obligo.node.report.ProcessReport.Lead;
-import obligo.state.MemoryStateStore;
+import obligo.state.StoreClosed;
 import obligo.storage.ReplicaStatus;
 import obligo.storage.Store;
+import obligo.storage.journal.Frontier;
 import obligo.transport.Address;
 import obligo.transport.Wire;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The monitor of a node whose journal is lost with its site. It runs where the node's partition is
  * led, and takes every epoch of the node for a gap. So what needs the node becomes {@code
- * undecided} and does not stay open, and the other journals can be trimmed. Only the {@link
- * SurvivingEpochs} are judged as they were saved.
+ * undecided} and does not stay open, and the other journals can be trimmed. What a {@link Survivor}
+ * has is judged as it was saved.
  */
 final class StandIn extends Replica {
   private static final String LOST =
@@ -31,30 +30,19 @@ final class StandIn extends Replica {
           + " to have it take events again";
 
   private static final String LOST_BUT_FOR_A_COPY =
-      "its journal is lost with its site, but for the copy at %s, which must run until its last"
-          + " epochs are judged. Later ones then count as a gap";
+      "its journal is lost with its site, but for the copy at %s, which must run. Later epochs than"
+          + " that has count as a gap. Replace the site's machines to have it take events again";
 
   private final PartitionReplica partition;
   private final NodeMonitors core;
   private final JournalEnds ends;
-  private volatile @Nullable Life life;
-  private volatile boolean isSpent;
+  private final Survivor survivor;
 
-  /** What belongs to one of its monitors. */
-  private static final class Life {
-    final GapJournal journal;
-    final SurvivingEpochs surviving;
+  /** Null until the survivor has answered. No monitor runs before that. */
+  private volatile @Nullable GapJournal journal;
 
-    /** The epoch after the surviving ones that the journal has taken, as ledgers count. */
-    OptionalLong takenBefore = OptionalLong.empty();
-
-    volatile boolean hasJudgedThem;
-
-    Life(GapJournal journal, SurvivingEpochs surviving) {
-      this.journal = journal;
-      this.surviving = surviving;
-    }
-  }
+  /** Only the monitors' thread uses this. */
+  private boolean areLogged;
 
   StandIn(
       Address address,
@@ -64,38 +52,56 @@ final class StandIn extends Replica {
       ProcessHeap heap,
       Wire wire,
       JournalEnds ends,
-      Supplier<SurvivingEpochs> surviving) {
+      Survivor survivor) {
     super(partition.cluster, address, tuning, store, heap);
     this.partition = partition;
     this.ends = ends;
     witness = partition.witness;
-    core = new NodeMonitors(this, thread -> new MemoryStateStore().open(thread::execute), wire);
+    this.survivor = survivor;
+    core =
+        new NodeMonitors(
+            this,
+            thread -> survivor.remains().orElseThrow(StoreClosed::new).store().open(thread),
+            wire);
     monitors.start(
-        (term, inbox) -> {
-          var gap = new GapJournal(cluster.offset().firstEpoch(), inbox);
-          life = new Life(gap, surviving.get());
-          return core.start(term, inbox, cluster.offset().internal(gap));
-        });
-    monitors.gained(0);
+        (term, inbox) ->
+            core.start(
+                term,
+                inbox,
+                cluster.offset().internal(Objects.requireNonNull(journal).readBy(inbox))));
   }
 
   /** The other nodes have ended the epochs before this one, as monitors count. */
   void keepUpWith(long present) {
-    var _ = monitors.ask(_ -> growTowards(present), PATIENCE);
+    GapJournal own = journal;
+    if (own == null) {
+      survivor.remains().ifPresent(this::begin);
+    } else {
+      var _ = monitors.ask(_ -> growTowards(own, present), PATIENCE);
+    }
   }
 
-  /** Its monitor tells others of what it reads, so it reads only what the log has committed. */
-  private long growTowards(long present) {
-    Life own = Objects.requireNonNull(life);
+  void close() {
+    survivor.stopReading();
+    monitors.close();
+    survivor.close();
+  }
+
+  private void begin(Survivor.Remains remains) {
+    journal = new GapJournal(cluster.offset().firstEpoch(), survivor, remains.journal());
+    monitors.gained(0);
+  }
+
+  /** Its monitor tells others of the gap, so that reaches only as far as the log has committed. */
+  private long growTowards(GapJournal gap, long present) {
     if (core.standing()
-        .filter(heard -> judgeSurvivingEpochs(own, heard.nextEpoch()))
+        .filter(_ -> recordAnyClose(gap.saved()) && hasLoggedTheSurvivingEpochs(gap))
         .filter(heard -> ends.recordLoss(heard.nextEpoch()))
         .isEmpty()) {
       return 0;
     }
     OptionalLong closedAt = ends.closedAt();
     long logged = core.logGapBefore(closedAt.orElse(present));
-    GapJournal gap = own.journal;
     gap.growTo(cluster.offset().external(logged));
     if (closedAt.isPresent() && logged >= closedAt.getAsLong()) {
       gap.close();
@@ -103,38 +109,15 @@ final class StandIn extends Replica {
     return logged;
   }
 
-  /** Returns whether the log has the instances of them all. Each call takes the next step. */
-  private boolean judgeSurvivingEpochs(Life own, long unlogged) {
-    // The loss is recorded only after them, so a later stand-in does not need the survivor.
-    if (own.hasJudgedThem || (ends.read() && ends.lostFrom().isPresent())) {
-      own.hasJudgedThem = true;
-      return true;
-    }
-    long from = cluster.offset().external(unlogged);
-    Optional<SurvivingEpochs.Page> page = own.surviving.from(from);
-    if (page.isEmpty() || !recordAnyClose(page.get())) {
-      return false;
-    } else if (own.takenBefore.isEmpty()) {
-      own.takenBefore = OptionalLong.of(own.journal.take(page.get().batches(), from));
-      own.journal.growTo(own.takenBefore.getAsLong());
-    }
-    boolean isLogged =
-        cluster.offset().external(core.logGapBefore(0)) >= own.takenBefore.getAsLong();
-    isSpent = isLogged && !page.get().isLast();
-    own.hasJudgedThem = isLogged && page.get().isLast();
-    return own.hasJudgedThem;
+  /** Nobody could start their instances once a later epoch is logged as a gap. */
+  private boolean hasLoggedTheSurvivingEpochs(GapJournal gap) {
+    areLogged = areLogged || cluster.offset().external(core.logGapBefore(0)) >= gap.gapFrom();
+    return areLogged;
   }
 
   /** A closed journal could never save a gap that went on beyond its close. */
-  private boolean recordAnyClose(SurvivingEpochs.Page page) {
-    return page.batches().stream()
-        .filter(Batch::close)
-        .allMatch(last -> ends.recordClose(cluster.offset().internal(last.next().epoch())));
-  }
-
-  /** Whether a fresh stand-in must take its place, to read on. */
-  boolean isSpent() {
-    return isSpent;
+  private boolean recordAnyClose(Frontier saved) {
+    return !saved.closed() || ends.recordClose(cluster.offset().internal(saved.next().epoch()));
   }
 
   /** Only the partition's leader may outrank the lease of the lost journal, or of a stand-in. */
@@ -157,11 +140,11 @@ final class StandIn extends Replica {
   @Override
   Optional<String> whyHalted() {
     return Optional.of(
-        Optional.ofNullable(life)
-            .filter(own -> !own.hasJudgedThem)
-            .flatMap(own -> own.surviving.survivor())
-            .map(LOST_BUT_FOR_A_COPY::formatted)
-            .orElse(LOST));
+        survivor.process().map(LOST_BUT_FOR_A_COPY::formatted).orElse(LOST)
+            + survivor
+                .problem()
+                .map(". Its stand-in waits, since it cannot read: "::concat)
+                .orElse(""));
   }
 
   @Override
@@ -171,7 +154,7 @@ final class StandIn extends Replica {
 
   @Override
   CompletableFuture<Optional<Lead>> lead(Depth depth) {
-    long next = Optional.ofNullable(life).map(own -> own.journal.next()).orElse(0L);
+    long next = Optional.ofNullable(journal).map(GapJournal::next).orElse(0L);
     return monitors.ask(
         monitor -> describe(monitor.status(), new Position(next, 0), next - 1, false), PATIENCE);
   }

@@ -95,7 +95,7 @@ final class StandIns implements AutoCloseable {
   @Override
   public void close() {
     thread.close();
-    running.values().forEach(each -> each.monitors.close());
+    running.values().forEach(StandIn::close);
   }
 
   private void begin() {
@@ -122,12 +122,11 @@ final class StandIns implements AutoCloseable {
   }
 
   private void review(int node, PartitionReplica partition) {
-    boolean isSpent = Optional.ofNullable(running.get(node)).filter(StandIn::isSpent).isPresent();
-    if (partition.leading() && isLost(node) && !isSpent) {
+    if (partition.leading() && isLost(node)) {
       running.computeIfAbsent(
           node, _ -> factory.apply(new Address(node, partition.address.replica()), partition));
     } else {
-      Optional.ofNullable(running.remove(node)).ifPresent(over -> over.monitors.close());
+      Optional.ofNullable(running.remove(node)).ifPresent(StandIn::close);
     }
   }
 

@@ -1,9 +1,12 @@
 package obligo.node.host;
 
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import obligo.formats.ByteReader;
@@ -12,37 +15,46 @@ import obligo.storage.ControlLog;
 import obligo.storage.Transport;
 
 /**
- * How a {@link StandIn} reads from the one copy of a journal that has outlived its site. Nothing is
- * added to that copy any more, so a page is the same each time, and a large one comes in slices.
+ * Carries a {@link StandIn}'s questions to the one copy of a journal that has outlived its site. A
+ * large answer comes in slices.
  *
  * <pre>
- * request = TAG node epoch offset        the page's first epoch, and the slice's first byte
- * reply   = length-of-the-page slice
+ * request = TAG node offset question        the slice's first byte
+ * reply   = length-of-the-answer slice
  * </pre>
  */
 final class SurvivorCalls {
-  /** A page that has so many bytes ends with its epoch, and more may follow. */
-  static final int PAGE_BYTES = 2 << 20;
-
   private static final int TAG = CallKind.SURVIVOR.tag();
 
-  private static final int SLICE_BYTES = Transport.MAX_MESSAGE_BYTES / 2;
+  private static final int SLICE_BYTES = Transport.MAX_MESSAGE_BYTES * 3 / 4;
   private static final int PATIENCE_S = 30;
 
-  private SurvivorCalls() {}
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Unfinished(byte[] question, byte[] answer) {}
 
-  /** Gives stored batches, from that epoch as ledgers count. */
-  static CompletableFuture<byte[]> page(Transport transport, String seat, int node, long epoch) {
-    return restOf(new ByteWriter(), transport, seat, node, epoch);
+  private final IntFunction<Optional<JournalReplica>> journals;
+  private final LostProcesses lost;
+
+  /** By node, the answer whose later slices have yet to be fetched. */
+  private final Map<Integer, Unfinished> unfinished = new ConcurrentHashMap<>();
+
+  SurvivorCalls(IntFunction<Optional<JournalReplica>> journals, LostProcesses lost) {
+    this.journals = journals;
+    this.lost = lost;
+  }
+
+  static CompletableFuture<byte[]> ask(
+      Transport transport, String seat, int node, byte[] question) {
+    return restOf(new ByteWriter(), transport, seat, node, question);
   }
 
   private static CompletableFuture<byte[]> restOf(
-      ByteWriter page, Transport transport, String seat, int node, long epoch) {
+      ByteWriter answer, Transport transport, String seat, int node, byte[] question) {
     var out = new ByteWriter();
     out.writeVarint(TAG);
     out.writeVarint(node);
-    out.writeVarint(epoch);
-    out.writeVarint(page.size());
+    out.writeVarint(answer.size());
+    out.writeBytes(question);
     return transport
         .call(seat, ControlLog.GROUP, out.toByteArray())
         .orTimeout(PATIENCE_S, TimeUnit.SECONDS)
@@ -50,23 +62,19 @@ final class SurvivorCalls {
             reply -> {
               var in = new ByteReader(reply);
               int length = in.readInt();
-              page.writeRaw(reply, in.position(), in.remaining());
-              return page.size() < length
-                  ? restOf(page, transport, seat, node, epoch)
-                  : CompletableFuture.completedFuture(page.toByteArray());
+              answer.writeRaw(reply, in.position(), in.remaining());
+              return answer.size() < length
+                  ? restOf(answer, transport, seat, node, question)
+                  : CompletableFuture.completedFuture(answer.toByteArray());
             });
   }
 
   /** Never blocks. */
-  static CompletableFuture<byte[]> serve(
-      String caller,
-      byte[] request,
-      IntFunction<Optional<JournalReplica>> journals,
-      LostProcesses lost) {
+  CompletableFuture<byte[]> serve(String caller, byte[] request) {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            return answer(caller, new ByteReader(request), journals, lost);
+            return slice(caller, new ByteReader(request));
           } catch (IOException e) {
             throw new CompletionException(e);
           }
@@ -74,25 +82,31 @@ final class SurvivorCalls {
         Thread::startVirtualThread);
   }
 
-  private static byte[] answer(
-      String caller,
-      ByteReader in,
-      IntFunction<Optional<JournalReplica>> journals,
-      LostProcesses lost)
-      throws IOException {
+  private byte[] slice(String caller, ByteReader in) throws IOException {
     var _ = in.readInt();
     int node = in.readInt();
+    int offset = in.readInt();
+    byte[] question = in.readBytes();
     JournalReplica survivor =
         journals
             .apply(node)
             .filter(it -> it.cluster.seats().ofStandIn(node).contains(caller))
             .filter(it -> lost.haveLostTheirMajority(it.group().seats()))
             .orElseThrow(() -> new IOException("no copy of node " + node + " has survived here"));
-    byte[] page = survivor.survivingBatches(in.readVarint(), PAGE_BYTES);
-    int offset = in.readBelow(page.length + 1);
+    byte[] answer =
+        offset == 0
+            ? survivor.answerAsSurvivor(question)
+            : Optional.ofNullable(unfinished.remove(node))
+                .filter(it -> Arrays.equals(it.question, question) && offset < it.answer.length)
+                .orElseThrow(() -> new IOException("the rest of that answer is forgotten"))
+                .answer;
+    int length = Math.min(SLICE_BYTES, answer.length - offset);
+    if (offset + length < answer.length) {
+      unfinished.put(node, new Unfinished(question, answer));
+    }
     var out = new ByteWriter();
-    out.writeVarint(page.length);
-    out.writeRaw(page, offset, Math.min(SLICE_BYTES, page.length - offset));
+    out.writeVarint(answer.length);
+    out.writeRaw(answer, offset, length);
     return out.toByteArray();
   }
 }

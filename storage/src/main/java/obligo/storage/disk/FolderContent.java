@@ -13,9 +13,13 @@ import obligo.formats.Folders;
  * They are all held in memory. Like a start, this takes the log as far as it is intact.
  */
 public record FolderContent(Snapshot snapshot, List<Pieces.Command> commands) {
-  public static FolderContent of(Path folder) throws IOException {
+  public static Snapshot snapshotOf(Path folder) throws IOException {
     Path file = folder.resolve("snapshot");
-    Snapshot snapshot = DurableFiles.exists(file) ? DiskImage.read(file, file) : Snapshot.NONE;
+    return DurableFiles.exists(file) ? DiskImage.read(file, file) : Snapshot.NONE;
+  }
+
+  public static FolderContent of(Path folder) throws IOException {
+    Snapshot snapshot = snapshotOf(folder);
     List<Path> files = new ArrayList<>(Folders.walk(folder.resolve("sealed")));
     files.addAll(Folders.walk(folder.resolve("raft")));
     List<Pieces.Command> commands = new ArrayList<>();

@@ -435,7 +435,7 @@ public final class Member implements AutoCloseable {
         .anyMatch(thread -> ELECTION_THREAD.matcher(thread.getName()).matches());
   }
 
-  private List<Pieces.Command> readCommands(Pieces.Span span) throws IOException {
+  List<Pieces.Command> readCommands(Pieces.Span span) throws IOException {
     List<Pieces.Command> commands = new ArrayList<>();
     readWhile(span.first(), span.last(), commands::add);
     return commands;

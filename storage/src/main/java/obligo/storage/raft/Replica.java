@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -24,6 +25,7 @@ import obligo.storage.Settings;
 import obligo.storage.disk.Pieces;
 import obligo.storage.disk.ReplicaFolder;
 import obligo.verdicts.shelf.ShelfFile;
+import org.apache.ratis.server.protocol.TermIndex;
 
 /** One seat of a group: what stays the same while its members come and go. */
 public final class Replica implements AutoCloseable {
@@ -138,6 +140,16 @@ public final class Replica implements AutoCloseable {
     Member member = supervisor.member().orElseThrow(this::down);
     long first = Math.max(index, disk.snapshot().last().getIndex() + 1);
     member.readWhile(first, member.lastEntry().getIndex(), wantsMore);
+  }
+
+  /** The commands in some entries, whether or not they are committed. */
+  public List<Pieces.Command> readLog(Pieces.Span span) throws IOException {
+    return supervisor.member().orElseThrow(this::down).readCommands(span);
+  }
+
+  /** The end of its log, whether or not that is committed. */
+  public TermIndex lastEntry() throws IOException {
+    return supervisor.member().orElseThrow(this::down).lastEntry();
   }
 
   /** See {@link Departure#run}. A replica that has no others stays as it is. */

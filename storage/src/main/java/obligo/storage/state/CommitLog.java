@@ -117,6 +117,16 @@ public final class CommitLog {
     holdsBackACut = false;
   }
 
+  /** Writes the id and the changes of the commit that follows this one. */
+  public void writeCommitAfter(CommitId id, ByteWriter out) throws IOException {
+    Commit next = after(id);
+    if (next == null) {
+      throw new IOException("its state store is lost, or does not fit its journal");
+    }
+    next.id().write(out);
+    out.writeBytes(read(next));
+  }
+
   byte[] read(Commit commit) throws IOException {
     var whole = new ByteWriter();
     for (Pieces.Span command : commit.parts()) {
