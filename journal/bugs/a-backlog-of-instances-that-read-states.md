@@ -1,7 +1,8 @@
 # A backlog of instances that read states
 
-**Still open, in part.** A backlog of instances that read a state over a long window used to cost their settler a scan of its journal for each batch. The settler now [keeps what it scans](../clearing-a-backlog.md), and `DurablePathTest.norDoesOneThatAsksAboutAState` passes.
+**Fixed,** by [one index of the past](../one-index-of-the-past.md). `LargePastTest` shows it.
 
-Each batch still costs a scan if the backlog's epochs outgrow the index's tenth of the heap, or if the past of the node's states has outgrown its own share, since a scan that replays states keeps nothing. Such a rule may then not catch up. No test shows that. A way round: read events, not a state, or give the node a larger heap.
+Each batch of a backlog cost its settler a scan of the journal, if the backlog's epochs outgrew the index's tenth of the heap, or the past of the node's states outgrew its own share. A rule that read a state over a long window could then never catch up.
+What outgrows the heap now goes to the disk, and is searched there. Only a node whose disk is nearly full still reads its journal again.
 
 [A backlog of lasting instances](../a-backlog-of-lasting-instances.md#what-remains) has the background.

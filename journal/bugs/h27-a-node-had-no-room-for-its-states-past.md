@@ -32,7 +32,7 @@ The run above then held with the same seed, and had no 429.
 A question about a past that did not fit waits for a replay of the journal from the low watermark. No format changed.
 A successor reads the snapshot at the full price for a moment, before it holds any instances or obligations.
 A rule that always looks back further than what fits has one replay follow another. With a look-back of 300 epochs and room for a few, that was 150 times the work of taking the epochs, and it grew while a ledger was silent.
-That is listed under [P8](p8-five-epochs.md), and `PastOfStatesTest.aRuleThatAlwaysLooksBeyondThePastThatFitsDoesNotMultiplyTheWork` is expected to fail.
+That ended when [the past moved to the disk](../one-index-of-the-past.md), as `PastOfStatesTest.aRuleThatAlwaysLooksBeyondThePastThatFitsDoesNotMultiplyTheWork` shows.
 
 **A replay brought the past back.** It kept every change of the keys that were asked about, and nobody counted that. With 1,000 keys that changed in each epoch and a look-back of 2,500, a monitor with a heap of 16 MiB weighed 30.
 Before the fix above, its ledger would have been refused instead. Now a `Replay` that outgrows a quarter of the room for keys leaves half its keys to a later one.

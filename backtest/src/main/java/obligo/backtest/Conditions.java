@@ -5,7 +5,9 @@ import java.util.function.LongConsumer;
 import obligo.engine.catchup.CatchUpLimits;
 import obligo.engine.durable.rows.Durability;
 import obligo.engine.session.SessionMeter;
+import obligo.state.MemoryScratch;
 import obligo.state.MemoryStateStore;
+import obligo.state.Scratch;
 import obligo.state.StateStore;
 import obligo.transport.Address;
 import obligo.transport.Wire;
@@ -97,6 +99,11 @@ public interface Conditions {
   /** Asked once for each node's monitor. See {@link MemoryStateStore#open}. */
   default StateStore storeOf(int node, MemoryStateStore inTheHeap, Consumer<Runnable> later) {
     return inTheHeap.open(later);
+  }
+
+  /** Asked once for each node's monitor. */
+  default Scratch scratchOf(int node) {
+    return new MemoryScratch(Long.MAX_VALUE);
   }
 
   /** What each monitor may spend. */

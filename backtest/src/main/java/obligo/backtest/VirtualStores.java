@@ -30,6 +30,7 @@ public final class VirtualStores {
     return new Durability(
         conditions.storeOf(
             node, of(node), commit -> replica.afterTurn(() -> save(replica, commit))),
+        conditions.scratchOf(node),
         isReplicated,
         conditions.durableAgeEpochs(),
         conditions.fewNodes(),

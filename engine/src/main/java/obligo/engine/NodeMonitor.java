@@ -106,7 +106,8 @@ public final class NodeMonitor implements Monitor {
                     saved ->
                         OldStates.translate(saved, states, cache.digestSecret(), journal.first()))
                 .orElse(null),
-            context.limits().ofSettler());
+            context.limits().ofSettler(),
+            durability.scratch());
     fingerprints = new Fingerprints(context.fingerprintBits());
     sessions =
         new Sessions(context.layout(), self, wire, new Host(), fingerprints, context.meter());

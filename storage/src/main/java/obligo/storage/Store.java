@@ -42,6 +42,7 @@ import obligo.storage.raft.Member;
 import obligo.storage.raft.Peers;
 import obligo.storage.raft.RecoveryBarrier;
 import obligo.storage.raft.Replica;
+import obligo.storage.state.FileScratch;
 import obligo.verdicts.VerdictStateMachine;
 
 /** All the replicas of one process. */
@@ -121,6 +122,12 @@ public final class Store implements AutoCloseable {
                 new ReplicatedJournal(settings, replica, schema, offset.firstEpoch(), quotas));
     journals.put(group.participant(), journal);
     return journal;
+  }
+
+  /** Room on this process's disk for one monitor of a node, which must close it. */
+  public FileScratch openScratch(int participant) {
+    return new FileScratch(
+        settings.directory().resolve("scratch-" + participant), settings.reserveBytes());
   }
 
   /**

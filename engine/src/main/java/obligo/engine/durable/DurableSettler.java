@@ -15,7 +15,6 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
-import java.util.function.Supplier;
 import obligo.engine.durable.keeper.Keepers;
 import obligo.engine.durable.owner.AskedSource;
 import obligo.engine.durable.rows.DurableContext;
@@ -392,7 +391,7 @@ final class DurableSettler {
     }
   }
 
-  /** Sets about making the states of some epochs readable, if they have been shed. */
+  /** Sets about making the states of some epochs readable, if the disk lacks them. */
   private void replayStates(long epoch, long through, int budget) {
     if (!questions.states().isEmpty() && states.isShed(epoch)) {
       isLeft = true;
@@ -451,38 +450,33 @@ final class DurableSettler {
    */
   private void follow(
       Query.States state, Batch epochs, Map<Integer, Feed> together, Visits visits) {
-    // They may be shed and replayed between two steps.
-    Supplier<StateChanges> changes = () -> states.changesOf(state.state(), epochs.epoch());
+    StateChanges changes = states.changesOf(state.state());
     ObligationTable.KeyVisitor tell =
         (_, asked, high, low) -> {
           Feed feed = together.get(asked.owner());
           if (feed != null && epochs.epoch() <= asked.to()) {
 
-            changes
-                .get()
-                .read(
-                    high,
-                    low,
-                    epochs.epoch(),
-                    Math.min(asked.to(), epochs.through()),
-                    (epoch, value) ->
-                        feed.offer(
-                            new Feed.Found(
-                                asked.tag(),
-                                context.node(),
-                                epoch,
-                                value,
-                                Values.NONE,
-                                Matches.NO_WITNESS,
-                                null)));
+            changes.read(
+                high,
+                low,
+                epochs.epoch(),
+                Math.min(asked.to(), epochs.through()),
+                (epoch, value) ->
+                    feed.offer(
+                        new Feed.Found(
+                            asked.tag(),
+                            context.node(),
+                            epoch,
+                            value,
+                            Values.NONE,
+                            Matches.NO_WITNESS,
+                            null)));
           }
         };
-    if (!changes
-        .get()
-        .keysSetIn(
-            epochs.epoch(),
-            epochs.through(),
-            (high, low) -> table.visit(state, high, low, visits, tell))) {
+    if (!changes.keysSetIn(
+        epochs.epoch(),
+        epochs.through(),
+        (high, low) -> table.visit(state, high, low, visits, tell))) {
       table.visitAll(state, visits, tell);
     }
   }

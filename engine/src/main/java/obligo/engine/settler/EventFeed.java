@@ -22,14 +22,15 @@ final class EventFeed extends OpenBatch {
   }
 
   @Override
-  int findEvents(Segment segment, int mostMatches) {
+  int findEvents(Segment segment, long last, int mostMatches) {
     var groups = new IntArrayList();
     int first = segment.firstRowFrom(Math.max(through(), fedThrough) + 1);
-    fedThrough = segment.to();
+    fedThrough = last;
+    int end = segment.firstRowFrom(last + 1);
     for (int group = segment.newestOf(index);
         group >= first;
         group = segment.earlierOfIndex(group)) {
-      if (feed.has(segment.high(group))) {
+      if (group < end && feed.has(segment.high(group))) {
         groups.add(group);
       }
     }

@@ -18,6 +18,7 @@ import obligo.model.Field;
 import obligo.model.SavedEpochs;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Matches;
+import obligo.state.Scratch;
 
 /**
  * A few keys of a node's states, for an explanation. Where the checkpoint has forgotten epochs that
@@ -57,8 +58,8 @@ public final class InquiredStates implements StateReader {
     digest = new KeyDigest(secret);
     this.keys = keys;
     isTrimmed = journal.first() > 0;
-    var saved = new NodeStates(journal, digest, hasPast);
-    var none = new NodeStates(journal, digest, hasPast);
+    var saved = new NodeStates(journal, digest, hasPast, Scratch.NONE);
+    var none = new NodeStates(journal, digest, hasPast, Scratch.NONE);
     addedAt.forEach(saved::beginAt);
     addedAt.forEach(none::beginAt);
     Set<StateKey> chosen = Set.copyOf(keys.stream().map(this::digestOf).toList());

@@ -8,16 +8,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import obligo.model.Batch;
 import obligo.model.Prefetch;
 import obligo.protocol.Answerer.Watermark;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Joins consecutive epochs with the batches that wait for them. One join follows the present, and
- * another serves a {@link Scan} of the past. An epoch costs by its events, its matches and the
- * peers that are told of it, and not by the batches or obligations that wait.
+ * Joins new epochs with the batches that wait for them. An epoch costs by its events, its matches
+ * and the peers that are told of it, and not by the batches or obligations that wait.
  */
 final class Join {
   /** A batch whose asker has no credit leaves once it holds so many matches and gaps. */
@@ -46,8 +44,7 @@ final class Join {
   /** The batches that have put rows off, and so have left. */
   private final List<OpenBatch> overflowed = new ArrayList<>();
 
-  /** Null in the past, where a batch reads its states whenever it is due. */
-  private final @Nullable NodeStates states;
+  private final NodeStates states;
 
   private final int mostMatches;
 
@@ -60,7 +57,7 @@ final class Join {
   private long answeredThrough;
   private long serials;
 
-  Join(long through, int mostMatches, @Nullable NodeStates states) {
+  Join(long through, int mostMatches, NodeStates states) {
     this.mostMatches = mostMatches;
     this.through = through;
     this.states = states;
@@ -120,13 +117,11 @@ final class Join {
         watches.seek(segment.high(row), row);
       }
     }
-    if (states != null) {
-      states.forEachKeySetIn(epochs.epoch(), high -> watches.seek(high, A_STATE));
-    }
+    states.forEachKeySetIn(epochs.epoch(), high -> watches.seek(high, A_STATE));
     int work = meet(watches.hits(), segment);
     feeds.removeIf(Member::hasLeft);
     for (Member feed : feeds) {
-      work += feed.wake().findEvents(segment, mostMatches);
+      work += feed.wake().findEvents(segment, segment.to(), mostMatches);
     }
     if (epochs.end() != Batch.End.SEAL || epochs.restate()) {
       members.removeIf(Member::hasLeft);
@@ -194,26 +189,6 @@ final class Join {
     }
   }
 
-  /** Has every member read its states before its next answer. */
-  void wakeAll() {
-    members.removeIf(Member::hasLeft);
-    members.forEach(Member::wake);
-  }
-
-  /** The last epoch that any member needs. */
-  long lastWanted() {
-    return batches().mapToLong(OpenBatch::lastEpoch).max().orElse(-1);
-  }
-
-  /** Passes over the epochs that no member needs, but not over one after a limit. */
-  void skipUnwanted(long limit) {
-    through = Math.max(through, batches().mapToLong(OpenBatch::through).reduce(limit, Math::min));
-  }
-
-  private Stream<OpenBatch> batches() {
-    return members.stream().map(member -> member.batch).filter(Objects::nonNull);
-  }
-
   /** Sends the answers that are due. Batches with too many matches unsent leave. */
   void answer(Consumer<OpenBatch> stalled) {
     found = 0;
@@ -238,15 +213,6 @@ final class Join {
     }
   }
 
-  /** Gives up all its batches, each searched through the join's last epoch. */
-  void handOver(Consumer<OpenBatch> successor) {
-    for (OpenBatch batch : batches().toList()) {
-      batch.advance(through);
-      batch.leaveJoin();
-      successor.accept(batch);
-    }
-  }
-
   /** One stay of a batch in the join. Its watches expire when the stay ends. */
   final class Member {
     private final long serial;
@@ -261,11 +227,6 @@ final class Join {
 
     boolean hasLeft() {
       return batch == null;
-    }
-
-    /** Whether its batch is told of every key of a state that is set. */
-    boolean watchesStates() {
-      return states != null;
     }
 
     void leave() {
@@ -287,9 +248,7 @@ final class Join {
       if (!isAwake) {
         isAwake = true;
         awake.add(this);
-        if (watchesStates()) {
-          own.skipTo(through);
-        }
+        own.skipTo(through);
       }
       return own;
     }
@@ -327,7 +286,7 @@ final class Join {
     }
 
     private void sleep(OpenBatch own) {
-      Watermark followed = states == null ? null : own.beginFollowing();
+      Watermark followed = own.beginFollowing();
       if (followed != null) {
         watermarks.add(followed);
       }

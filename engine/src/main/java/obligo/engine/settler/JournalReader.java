@@ -35,6 +35,11 @@ public final class JournalReader {
             epoch, 0, whole.events(), whole.end(), limit, whole.restate(), false, whole.marks());
   }
 
+  /** How many whole epochs come after this one. */
+  long ageOf(long epoch) {
+    return Math.max(0, journal.next() - 1 - epoch);
+  }
+
   long eventsRead() {
     return eventsRead;
   }

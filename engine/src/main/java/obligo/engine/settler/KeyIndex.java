@@ -1,12 +1,25 @@
 package obligo.engine.settler;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import obligo.model.Batch;
+import obligo.state.Scratch;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The newest epochs of a journal, as consecutive {@link Segment}s. Only the last grows. The oldest
- * goes when the index is too large or too long.
+ * A journal's events by key, as {@link Segment}s of which no two hold the same epoch. New epochs
+ * are added as they come, and earlier ones by a {@link Scan} when somebody asks about them.
+ *
+ * <p>A segment begins in the heap. When it is old or has no room there, it moves to the disk if it
+ * is still wanted, and is searched there in place. An epoch that the index lacks has no segment, so
+ * it can never be taken for an empty one.
+ *
+ * <p>Ages are counted in reads of new epochs, of which an empty stretch takes one.
  */
 final class KeyIndex {
   /** A segment has room for no more rows, unless one epoch needs it. */
@@ -18,118 +31,284 @@ final class KeyIndex {
   /** A new segment has room for at least so many epochs like its first. */
   private static final int LEAST_EPOCHS = 16;
 
-  private final List<Segment> segments = new ArrayList<>();
-  private long mostReads;
-  private long mostBytes;
-  private long next;
-  private long floor;
+  /** In a full heap, what scans have read keeps this part. */
+  private static final int SCANNED_PART = 4;
 
-  /** These two leave out the last segment. */
-  private long bytes;
+  /** An old segment leaves the heap once it has not been used for so long. */
+  private static final int UNUSED_EPOCHS = 50;
 
-  private long reads;
+  /** Only use keeps a segment on the disk for longer, since the store serves long look-backs. */
+  private static final int MOST_UNUSED_ON_DISK = 1_280;
 
-  /** An empty index, whose first epoch will be {@code next}. */
-  KeyIndex(long next, long mostBytes, long mostReads) {
-    this.next = next;
-    this.mostBytes = mostBytes;
-    this.mostReads = mostReads;
-  }
+  /** The segments on the disk are reviewed once in so many epochs. */
+  private static final int REVIEW_EPOCHS = 16;
 
-  /** The first epoch that it holds, or the next to be added if it holds none. */
-  long first() {
-    return segments.isEmpty() ? next : Math.max(floor, segments.getFirst().from());
-  }
+  /** So many segments on the disk are searched one by one. Further ones get a filter. */
+  private static final int FEW_ON_DISK = 24;
 
-  /** From now on it denies holding any epoch before this one. */
-  void hideBefore(long epoch) {
-    floor = epoch;
-  }
+  /** To move so many rows to the disk is one unit of work. */
+  private static final int ROWS_A_UNIT = 4;
 
-  void resize(long bytesAtMost, long readsAtMost) {
-    mostBytes = bytesAtMost;
-    mostReads = readsAtMost;
-  }
+  /** A segment, and what decides where it is kept. */
+  private static final class Entry {
+    final Segment segment;
+    final boolean isScanned;
+    long filedAt;
+    long usedAt;
+    long wantedUntil;
 
-  long bytes() {
-    return bytes + (segments.isEmpty() ? 0 : segments.getLast().bytes());
-  }
-
-  private long reads() {
-    return reads + (segments.isEmpty() ? 0 : segments.getLast().reads());
-  }
-
-  /** Files the next epochs, and returns their segment. It may have been dropped already. */
-  Segment add(Batch epochs, Filer filer) {
-    Segment segment = filer.file(epochs, this::makeRoom);
-    trim();
-    return segment;
-  }
-
-  /** The segment for the next epoch, which has up to so many rows. */
-  private Segment makeRoom(int rows) {
-    Segment last = segments.isEmpty() ? null : segments.getLast();
-    boolean hasRoom = last != null && last.hasRoomFor(rows);
-    if (last != null
-        && hasRoom
-        && last.bytes() < mostBytes / PARTS
-        && last.reads() < mostReads / PARTS) {
-      return last;
+    Entry(Segment segment, boolean isScanned) {
+      this.segment = segment;
+      this.isScanned = isScanned;
     }
-    long usual = last == null ? 0 : last.size() + last.size() / (hasRoom ? 8 : 1);
+  }
+
+  private final Scratch scratch;
+
+  /** By their first epochs. */
+  private final NavigableMap<Long, Entry> entries = new TreeMap<>();
+
+  /** Each in the order in which they came. */
+  private final List<Entry> inHeap = new ArrayList<>();
+
+  private final List<Entry> onDisk = new ArrayList<>();
+
+  /** What those on the disk still take of the heap. */
+  private long bytesOnDisk;
+
+  /** Those that scans have read for batches that have yet to look. They stay, whatever the room. */
+  private final List<Segment> inHand = new ArrayList<>();
+
+  private @Nullable Entry newest;
+  private @Nullable SegmentFilter filter;
+  private long mostBytes;
+  private long keptEpochs = 1;
+  private long now;
+  private long reviewAt;
+  private long workDone;
+
+  KeyIndex(Scratch scratch) {
+    this.scratch = scratch;
+  }
+
+  /** It keeps so many of the newest epochs whether they are used or not. */
+  void resize(long bytesAtMost, long epochs) {
+    mostBytes = bytesAtMost;
+    keptEpochs = epochs;
+  }
+
+  /** The heap that it takes, by estimate. */
+  long bytes() {
+    long bytes = bytesOnDisk;
+    for (Entry entry : inHeap) {
+      bytes += entry.segment.bytes();
+    }
+    return bytes;
+  }
+
+  /** A running count of the work of moving segments to the disk. */
+  long workDone() {
+    return workDone;
+  }
+
+  /** Has a segment stay in place of another. */
+  void swapInHand(@Nullable Segment old, @Nullable Segment next) {
+    inHand.remove(old);
+    if (next != null) {
+      inHand.add(next);
+    }
+  }
+
+  boolean has(long epoch) {
+    return entryOf(epoch) != null;
+  }
+
+  /**
+   * The segment that holds an epoch, if any. To ask for it counts as a use, after which it is
+   * wanted for as long again as it is old. A backlog's next batch comes sooner than that, since no
+   * pass that is slower than the present could end.
+   */
+  @Nullable Segment segmentOf(long epoch) {
+    Entry entry = entryOf(epoch);
+    if (entry == null) {
+      return null;
+    }
+    long age = now - entry.filedAt;
+    entry.usedAt = now;
+    entry.wantedUntil =
+        Math.max(
+            entry.wantedUntil, now + (age < keptEpochs ? Math.min(age, keptEpochs - age) : age));
+    return entry.segment;
+  }
+
+  private @Nullable Entry entryOf(long epoch) {
+    Entry entry = newest != null && newest.segment.from() <= epoch ? newest : lastFrom(epoch);
+    return entry != null && epoch <= entry.segment.to() ? entry : null;
+  }
+
+  private @Nullable Entry lastFrom(long epoch) {
+    Map.Entry<Long, Entry> floor = entries.floorEntry(epoch);
+    return floor == null ? null : floor.getValue();
+  }
+
+  /** The first epoch after this one at which a segment begins, or else the limit. */
+  long nextAfter(long epoch, long limit) {
+    Long next = entries.higherKey(epoch);
+    return next == null ? limit : Math.min(next, limit);
+  }
+
+  /** Files the journal's newest epochs, and returns their segment. */
+  Segment add(Batch epochs, Filer filer) {
+    Entry entry = file(epochs, filer, /* isScanned= */ false);
+    entry.filedAt = ++now;
+    newest = entry;
+    return entry.segment;
+  }
+
+  /** Files earlier epochs that it lacks, which ended so many ago, and returns their segment. */
+  Segment fill(Batch epochs, Filer filer, long age) {
+    Entry entry = file(epochs, filer, /* isScanned= */ true);
+    entry.filedAt = now - age;
+    return entry.segment;
+  }
+
+  private Entry file(Batch epochs, Filer filer, boolean isScanned) {
+    Entry[] chosen = new Entry[1];
+    var _ =
+        filer.file(
+            epochs,
+            rows -> {
+              chosen[0] = withRoomFor(epochs.epoch(), rows, isScanned);
+              return chosen[0].segment;
+            });
+    chosen[0].usedAt = now;
+    return chosen[0];
+  }
+
+  private Entry withRoomFor(long epoch, int rows, boolean isScanned) {
+    Entry before = lastFrom(epoch);
+    long usual = 0;
+    if (before != null && before.segment.to() == epoch - 1 && before.isScanned == isScanned) {
+      Segment last = before.segment;
+      boolean hasRoom = last.hasRoomFor(rows);
+      if (hasRoom
+          && !last.isOnDisk()
+          && last.bytes() < mostBytes / PARTS
+          && (isScanned || last.reads() < keptEpochs / PARTS)) {
+        return before;
+      }
+      usual = (long) last.size() + last.size() / (hasRoom ? 8 : 1);
+    }
     long most = Math.min(MOST_ROWS, mostBytes / PARTS / Segment.ROW_BYTES / 2);
     long capacity = Math.min(most, Math.max(usual, (long) LEAST_EPOCHS * rows));
-    bytes = bytes();
-    reads = reads();
-    segments.add(new Segment(next, (int) Math.max(rows, capacity)));
-    return segments.getLast();
+    var entry = new Entry(new Segment(epoch, (int) Math.max(rows, capacity)), isScanned);
+    entries.put(epoch, entry);
+    inHeap.add(entry);
+    return entry;
   }
 
-  /** Notes what the last segment has been given, and drops old ones to make up for it. */
-  private void trim() {
-    next = segments.isEmpty() ? next : segments.getLast().to() + 1;
-    while (!segments.isEmpty()
-        && (bytes() > mostBytes || reads() - segments.getFirst().reads() >= mostReads)) {
-      Segment oldest = segments.removeFirst();
-      bytes -= segments.isEmpty() ? 0 : oldest.bytes();
-      reads -= segments.isEmpty() ? 0 : oldest.reads();
-    }
-  }
-
-  /** Whether the epochs from this one on would be likely to stay, if they were put in front. */
-  boolean hasRoomFrom(long epoch) {
-    return epoch >= floor && bytes() < mostBytes / 2 && reads() + (first() - epoch) <= mostReads;
-  }
-
-  /** An index for earlier epochs, with the room that this one has left. */
-  KeyIndex emptyFrom(long epoch) {
-    return new KeyIndex(epoch, mostBytes - bytes(), mostReads);
-  }
-
-  /** Takes over the segments of an index that ends just before this one begins. */
-  void prepend(KeyIndex earlier) {
-    if (earlier.next != first()) {
-      throw new IllegalArgumentException("epoch " + earlier.next + " is not " + first());
-    }
-    segments.addAll(0, earlier.segments);
-    List<Segment> full = segments.subList(0, Math.max(0, segments.size() - 1));
-    bytes = full.stream().mapToLong(Segment::bytes).sum();
-    reads = full.stream().mapToLong(Segment::reads).sum();
-    trim();
-  }
-
-  /** The segment that holds an epoch. It is an error if none does. */
-  Segment segmentOf(long epoch) {
-    int most = segments.size() - 1;
-    int least = segments.get(most).from() <= epoch ? most : 0;
-    while (least < most) {
-      int middle = (least + most) >>> 1;
-      if (segments.get(middle).to() < epoch) {
-        least = middle + 1;
-      } else {
-        most = middle;
+  /**
+   * Keeps to its bytes, and drops what is no longer wanted.
+   *
+   * @param firstEpoch nobody can ask about an earlier one
+   */
+  void trim(long firstEpoch) {
+    for (int at = inHeap.size() - 1; at >= 0; at--) {
+      Entry entry = inHeap.get(at);
+      if (now - entry.filedAt >= keptEpochs
+          && !isUsedLately(entry)
+          && !inHand.contains(entry.segment)) {
+        evict(entry);
       }
     }
-    return segments.get(least);
+    if (now >= reviewAt) {
+      reviewAt = now + REVIEW_EPOCHS;
+      dropFromDisk(entry -> entry.segment.to() < firstEpoch || !isWanted(entry));
+    }
+    for (Entry next = nextToEvict(); next != null; next = nextToEvict()) {
+      evict(next);
+    }
+  }
+
+  private boolean isUsedLately(Entry entry) {
+    return now - entry.usedAt <= UNUSED_EPOCHS;
+  }
+
+  private boolean isWanted(Entry entry) {
+    return isUsedLately(entry)
+        || now < entry.wantedUntil
+        || now - entry.filedAt < Math.min(keptEpochs, MOST_UNUSED_ON_DISK);
+  }
+
+  private @Nullable Entry nextToEvict() {
+    if (bytes() <= mostBytes) {
+      return null;
+    }
+    long scanned =
+        inHeap.stream()
+            .filter(each -> each.isScanned)
+            .mapToLong(each -> each.segment.bytes())
+            .sum();
+    boolean ofAScan = scanned > mostBytes / SCANNED_PART;
+    return inHeap.stream()
+        .filter(each -> !inHand.contains(each.segment))
+        .min(
+            Comparator.comparing((Entry each) -> each.isScanned != ofAScan)
+                .thenComparingLong(each -> each.isScanned ? each.usedAt : each.filedAt))
+        .orElse(null);
+  }
+
+  private void evict(Entry entry) {
+    inHeap.remove(entry);
+    Segment segment = entry.segment;
+    if (isWanted(entry)
+        && bytesOnDisk < mostBytes / 2
+        && segment.moveTo(scratch, () -> filterFor(segment.size()))) {
+      workDone += segment.size() / ROWS_A_UNIT;
+      onDisk.add(entry);
+      bytesOnDisk += segment.bytes();
+    } else {
+      forget(entry);
+    }
+  }
+
+  private @Nullable SegmentFilter filterFor(int rows) {
+    if (onDisk.size() < FEW_ON_DISK) {
+      return null;
+    } else if (filter == null || !filter.takes(rows)) {
+      filter = SegmentFilter.create(rows, scratch);
+    }
+    return filter;
+  }
+
+  /** Gives back all its room on the disk. */
+  void leaveTheDisk() {
+    dropFromDisk(_ -> true);
+  }
+
+  private void dropFromDisk(Predicate<Entry> isUnwanted) {
+    onDisk.removeIf(
+        entry -> {
+          boolean goes = isUnwanted.test(entry) && !inHand.contains(entry.segment);
+          if (goes) {
+            bytesOnDisk -= entry.segment.bytes();
+            forget(entry);
+          }
+          return goes;
+        });
+  }
+
+  private void forget(Entry entry) {
+    entries.remove(entry.segment.from());
+    newest = entry.equals(newest) ? null : newest;
+    entry.segment.drop();
+  }
+
+  /** Drops every segment, since events are filed in another way from now on. */
+  void clear() {
+    List.copyOf(entries.values()).forEach(this::forget);
+    inHeap.clear();
+    onDisk.clear();
+    bytesOnDisk = 0;
   }
 }

@@ -28,6 +28,11 @@ final class KeyedBatch extends OpenBatch {
   /** The rows of a bundle beyond so many are crowded, and no test of theirs is free. */
   private static final int UNCROWDED_ROWS = 32;
 
+  /** To pass over so many rows costs about as much as to seek a key. */
+  private static final int SPARED_A_UNIT = 32;
+
+  private static final long[] NO_CANDIDATES = {};
+
   /**
    * A search that it has had to break off. It goes through the segment as that was at the start.
    */
@@ -42,18 +47,31 @@ final class KeyedBatch extends OpenBatch {
     /** The first row whose key has not been sought. */
     int nextRow = Integer.MAX_VALUE;
 
-    Unfinished(Segment segment) {
+    Unfinished(Segment segment, long through) {
       this.segment = segment;
-      through = segment.to();
-      end = segment.size();
+      this.through = through;
+      end = segment.firstRowFrom(through + 1);
+      segment.beginUse();
     }
   }
 
   private final Searcher searcher;
   private final int[] traits;
   private @Nullable StateRows stateRows;
+  private int stateReads;
   private @Nullable Unfinished unfinished;
-  private long searchedThrough;
+
+  /** The last epoch of the lookup in hand. A join always meets it with the end of a segment. */
+  private long searchedThrough = Epochs.FOREVER;
+
+  /** By row, the segments of one filter that could have its key, among so many. */
+  private long[] candidates = NO_CANDIDATES;
+
+  private @Nullable SegmentFilter filter;
+  private int filtered;
+
+  /** How many rows the filter has spared a search in the lookup in hand. */
+  private int spared;
 
   /** How many rows have not had the one match that they need, and have not been declined. */
   private int unsatisfied;
@@ -128,8 +146,10 @@ final class KeyedBatch extends OpenBatch {
 
   @Override
   void findStates(long epoch) {
-    if (stateRows != null && !stateRows.read(epoch, member != null && member.watchesStates())) {
-      stateRows = null;
+    if (stateRows != null) {
+      boolean isOpen = stateRows.read(epoch, member != null);
+      stateReads += stateRows.takeReads();
+      stateRows = isOpen ? stateRows : null;
     }
   }
 
@@ -161,18 +181,41 @@ final class KeyedBatch extends OpenBatch {
   }
 
   @Override
-  long searchedThrough(Segment segment) {
-    return searchedThrough;
+  long endOfUnfinished() {
+    return requireNonNull(unfinished).through;
   }
 
   @Override
-  int findEvents(Segment segment, int mostMatches) {
+  void abandonSearch() {
+    if (unfinished != null) {
+      unfinished.segment.endUse();
+      unfinished = null;
+    }
+  }
+
+  @Override
+  long lastStatesToRead(int mostChanges) {
+    return stateRows == null ? Long.MAX_VALUE : stateRows.lastToRead(mostChanges);
+  }
+
+  @Override
+  int takeStateReads() {
+    int reads = stateReads;
+    stateReads = 0;
+    return reads;
+  }
+
+  @Override
+  int findEvents(Segment segment, long last, int mostMatches) {
     testsLeft = isPatient() ? TESTS_A_TURN : Long.MAX_VALUE;
     Unfinished rest = unfinished;
-    searchedThrough = rest == null ? segment.to() : rest.through;
-    int end = rest == null ? segment.size() : rest.end;
+    searchedThrough = last;
+    stateReads = 0;
+    spared = 0;
+    int end = rest == null ? segment.firstRowFrom(last + 1) : rest.end;
     int first = rest != null ? rest.nextRow : hasAnyIndexOf(segment) ? 0 : traits.length;
     int work = rest == null ? 0 : resume(rest, mostMatches);
+    work += first < traits.length ? consultTheFilterOf(segment) : 0;
     int row = first;
     while (row < traits.length && mayGoOn(mostMatches)) {
       row = seekFrom(row, segment, end);
@@ -181,9 +224,32 @@ final class KeyedBatch extends OpenBatch {
     if (row < traits.length || (unfinished != null && !unfinished.meetings.isEmpty())) {
       breakOff(segment).nextRow = row;
     } else {
-      unfinished = null;
+      abandonSearch();
     }
-    return work + row - first;
+    searchedThrough = Epochs.FOREVER;
+    return work + row - first - spared + spared / SPARED_A_UNIT;
+  }
+
+  /** It is worth it only for a window that goes on through more segments. Returns the work done. */
+  private int consultTheFilterOf(Segment segment) {
+    SegmentFilter own = segment.filter();
+    if (own == null
+        || isFiltered(segment)
+        || lastEpoch() - segment.to() <= segment.to() - segment.from()) {
+      return 0;
+    }
+    filter = own;
+    filtered = own.segments();
+    candidates = candidates.length == 0 ? new long[traits.length] : candidates;
+    for (int row = 0; row < traits.length; row++) {
+      boolean isShort = rows.prefixBits(row) > 0 && rows.prefixBits(row) < SegmentFilter.KEY_BITS;
+      candidates[row] = isShort ? -1 : own.segmentsWith(rows.keyHigh(row));
+    }
+    return traits.length;
+  }
+
+  private boolean isFiltered(Segment segment) {
+    return filter != null && filter.equals(segment.filter()) && segment.filterBit() < filtered;
   }
 
   /** Rare events are in few segments, and no key need be sought in the others. */
@@ -214,7 +280,13 @@ final class KeyedBatch extends OpenBatch {
     long least = Math.max(through() + 1, segment.from());
     long from = Long.MAX_VALUE;
     int row = first;
+    long bit = isFiltered(segment) ? 1L << segment.filterBit() : 0;
     for (int bundle = first; row < traits.length && !searcher.isFull(); row++) {
+      if (bit != 0 && (candidates[row] & bit) == 0) {
+        bundle = row + 1; // All rows of a bundle have one key.
+        spared++;
+        continue;
+      }
       if (indexOf(row) >= 0 && rows.to(row) >= least) {
         from = Math.min(from, rows.from(row));
       }
@@ -353,7 +425,7 @@ final class KeyedBatch extends OpenBatch {
 
   private Unfinished breakOff(Segment segment) {
     if (unfinished == null) {
-      unfinished = new Unfinished(segment);
+      unfinished = new Unfinished(segment, Math.min(segment.to(), searchedThrough));
     }
     return unfinished;
   }

@@ -25,6 +25,7 @@ import obligo.model.Event;
 import obligo.model.SavedEpochs;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Matches;
+import obligo.state.Scratch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,7 @@ final class NodeStates {
   private final SavedEpochs journal;
   private final KeyDigest digest;
   private final boolean hasPast;
+  private final Scratch scratch;
   private final Map<String, State> declared = new LinkedHashMap<>();
   private final Map<String, Long> addedAt = new HashMap<>();
   private final BitSet eventTypes = new BitSet();
@@ -55,7 +57,8 @@ final class NodeStates {
   private long shedUntil;
   private long bytesAfterShedding;
 
-  NodeStates(SavedEpochs journal, KeyDigest digest, boolean hasPast) {
+  NodeStates(SavedEpochs journal, KeyDigest digest, boolean hasPast, Scratch scratch) {
+    this.scratch = scratch;
     this.journal = journal;
     this.digest = digest;
     this.hasPast = hasPast;
@@ -89,15 +92,39 @@ final class NodeStates {
     next = Math.min(next, historyOf(state).next());
   }
 
-  /** Another of the same node and declarations, as it stood at a checkpoint. */
+  /** Another of the same node and declarations, as it stood at a checkpoint. Both have one past. */
   NodeStates asOf(byte @Nullable [] checkpoint) {
-    var earlier = new NodeStates(journal, digest, hasPast);
+    var earlier = new NodeStates(journal, digest, hasPast, scratch);
     if (checkpoint != null) {
       earlier.restore(checkpoint);
     }
     addedAt.forEach(earlier::beginAt);
     declared.values().forEach(earlier::declare);
+    declared.values().forEach(state -> earlier.historyOf(state).shareThePastOf(historyOf(state)));
     return earlier;
+  }
+
+  /** Lets readers of the past read what it has in the heap, until that is taken back. */
+  void lendToThePast() {
+    Stream.of(followed).forEach(each -> each.history.past().lend(each.history));
+  }
+
+  void takeBackFromThePast() {
+    Stream.of(followed).forEach(each -> each.history.past().takeBack(each.history));
+  }
+
+  /** Gives back all its room on the disk. */
+  void leaveTheDisk() {
+    Stream.of(followed).forEach(each -> each.history.past().dropBefore(Long.MAX_VALUE));
+  }
+
+  /** The first epoch from this one on that some state has shed and lacks, or else the greatest. */
+  long endOfKept(long epoch) {
+    long end = Long.MAX_VALUE;
+    for (int i = 0; epoch < shedUntil && i < followed.length; i++) {
+      end = Math.min(end, followed[i].history.endOfKept(epoch));
+    }
+    return end;
   }
 
   /** It has shed the epochs before this one. */
@@ -106,24 +133,23 @@ final class NodeStates {
   }
 
   /** If it is too large, sheds about the older half of its past, but nothing from an epoch on. */
-  boolean shed(long mostBytes, long keepFrom) {
+  void shed(long mostBytes, long keepFrom) {
     long bytes = bytes();
     bytesAfterShedding = Math.min(bytes, bytesAfterShedding);
     if (bytes <= Math.max(mostBytes, bytesAfterShedding * 3 / 2)) {
-      return false;
+      return;
     }
     for (Followed each : followed) {
       StateLog log = each.history.log();
       int past = log.size() - log.keys();
-      // A state with a small past is not worth the scans.
+      // A state with a small past is not worth a page.
       if (past > 0 && (long) past * StateLog.ROW_BYTES * 2 * followed.length >= mostBytes) {
         long epoch = Math.min(keepFrom, log.epoch(log.size() - 1 - past / 2));
-        each.history.shedBefore(epoch);
+        each.history.shedBefore(epoch, scratch);
         shedUntil = Math.max(shedUntil, epoch);
       }
     }
     bytesAfterShedding = bytes();
-    return shedUntil > 0;
   }
 
   /** The event types that could set further keys, if more than so many are set. Otherwise none. */
@@ -158,13 +184,6 @@ final class NodeStates {
       rows += each.history.log().size();
     }
     return rows * StateLog.ROW_BYTES;
-  }
-
-  /** Has what it has shed be read from a scan's states, until there are none. */
-  void setReplay(@Nullable NodeStates replay) {
-    for (Followed each : followed) {
-      each.history.setReplay(replay == null ? null : replay.historyOf(each.state));
-    }
   }
 
   /** Takes the epochs before one that it lacks, up to about so much work, and returns how much. */
@@ -231,6 +250,10 @@ final class NodeStates {
     }
   }
 
+  boolean lackACheckpointAt(long keepFrom) {
+    return Stream.of(followed).anyMatch(each -> each.history.lacksACheckpointAt(keepFrom));
+  }
+
   /** Forgets what no epoch from this one on needs, and writes each history after its name. */
   byte[] checkpoint(long keepFrom, long ifSmallFrom) {
     shedUntil = shedUntil <= keepFrom ? 0 : shedUntil;
@@ -239,11 +262,9 @@ final class NodeStates {
     out.writeVarint(histories.size());
     histories.forEach(
         (name, history) -> {
-          long first = history.holdsAtMost(FEW_VALUES) ? Math.min(keepFrom, ifSmallFrom) : keepFrom;
-          history.forgetBefore(Math.min(first, history.next()));
-          history.noteUnwanted(keepFrom);
+          boolean isSmall = history.shedUntil() == 0 && history.holdsAtMost(FEW_VALUES);
           out.writeText(name);
-          history.write(out);
+          history.checkpoint(isSmall ? Math.min(keepFrom, ifSmallFrom) : keepFrom, out);
         });
     return out.toByteArray();
   }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A batch that a node is answering, with what it has found and not sent. Every epoch through {@link
- * #through} has been searched for all of it, and each is searched once, be it by a lookup or in a
+ * #through} has been searched for all of it, and each is searched once, be it by a lookup or in the
  * {@link Join}.
  */
 abstract sealed class OpenBatch permits KeyedBatch, EventFeed, StateFeed {
@@ -30,6 +30,9 @@ abstract sealed class OpenBatch permits KeyedBatch, EventFeed, StateFeed {
 
   /** A batch is mostly over once under one row in so many is open. */
   private static final int OPEN_PART = 3;
+
+  /** One lookup may read at least so many changes of a state. */
+  private static final int FEW_CHANGES = 1 << 12;
 
   private static final Matches NO_MATCHES = new Matches();
 
@@ -67,19 +70,37 @@ abstract sealed class OpenBatch permits KeyedBatch, EventFeed, StateFeed {
   }
 
   /**
-   * Finds the events that a segment has for it after {@link #through}, and returns the work done.
-   * It may put rows off once it holds so many matches.
+   * Finds the events that a segment has for it after {@link #through} and up to an epoch, and
+   * returns the work done. It may put rows off once it holds so many matches.
    */
-  abstract int findEvents(Segment segment, int mostMatches);
+  abstract int findEvents(Segment segment, long last, int mostMatches);
 
   /** The segment in which it has put rows off. No other may be searched until that one has been. */
   @Nullable Segment unfinished() {
     return null;
   }
 
-  /** How far its last search of a segment went, which may have grown since that began. */
-  long searchedThrough(Segment segment) {
-    return segment.to();
+  /** How far the search of that segment goes, which may have grown since it began. */
+  long endOfUnfinished() {
+    throw new IllegalStateException("No search has been broken off");
+  }
+
+  /** Lets go of that segment, since it will search no more. */
+  void abandonSearch() {}
+
+  /** See {@link StateHistory#lastToRead}, from the epoch after {@link #through}. */
+  long lastStatesToRead(int mostChanges) {
+    return Long.MAX_VALUE;
+  }
+
+  /** Whether it reads a state whose next epoch was shed and is not kept. */
+  final boolean lacksStates() {
+    return lastStatesToRead(Integer.MAX_VALUE) <= through;
+  }
+
+  /** How many keys of states it has sought since the last call. */
+  int takeStateReads() {
+    return 0;
   }
 
   /** Finds the values of its states in the epochs after {@link #through}, up to this one. */
@@ -148,18 +169,22 @@ abstract sealed class OpenBatch permits KeyedBatch, EventFeed, StateFeed {
 
   /** Searches the segment that holds its next epoch, and returns the work done. */
   final int lookUp(Segment segment, int mostMatches) {
-    int work = findEvents(segment, mostMatches);
+    long last =
+        unfinished() != null
+            ? endOfUnfinished()
+            : Math.min(segment.to(), lastStatesToRead(Math.max(FEW_CHANGES, mostMatches)));
+    int work = findEvents(segment, last, mostMatches);
     if (unfinished() == null) {
-      long last = searchedThrough(segment);
       for (int i = 0; i < segment.gaps().size() && segment.gaps().get(i).from() <= last; i++) {
-        add(segment.gaps().get(i));
+        Gap gap = segment.gaps().get(i);
+        add(gap.to() <= last ? gap : new Gap(gap.node(), gap.from(), last));
       }
       advance(last);
     } else {
       // They may be shed before it goes on.
-      findStates(searchedThrough(segment));
+      findStates(last);
     }
-    return work;
+    return work + takeStateReads();
   }
 
   /** Adds what it could read of a gap after {@link #through}. */
@@ -222,6 +247,8 @@ abstract sealed class OpenBatch permits KeyedBatch, EventFeed, StateFeed {
     room = next;
     if (next != null) {
       next.add(bytes);
+    } else {
+      abandonSearch();
     }
   }
 

@@ -1,113 +1,162 @@
 package obligo.engine.settler;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import obligo.model.Batch;
-import obligo.model.Epochs;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One pass over the journal, for all the batches that need epochs from before the {@link KeyIndex}.
- * What is read goes to the front of the index if that has room, as after a restart, and otherwise
- * to the {@link PastPages}. A pass that replays states keeps nothing.
+ * Reads the epochs that batches wait for from the journal into the index. It answers nothing.
+ *
+ * <p>It goes through the waiting batches in order of epochs, in <b>passes</b>, so that none starves
+ * and neighbours share a reading. A <b>run</b> fills one segment, which then stays in the index
+ * until the batches that were waiting for it have had their turns.
  */
 final class Scan {
+  /** A run ends after so many reads, even if its segment has room for more. */
+  private static final int MOST_READS = 512;
+
+  /** The batches that can go on. The next run waits until the settler has taken them all. */
+  final Deque<OpenBatch> ready = new ArrayDeque<>();
+
   private final JournalReader journal;
   private final Filer filer;
   private final KeyIndex index;
-  private final Join join;
+  private final StateReplay states;
+  private final List<OpenBatch> waiting = new ArrayList<>();
 
-  /** Null unless the settler has shed some of the past of its states. */
-  final @Nullable NodeStates states;
+  /** This pass serves the batches whose next epochs are from the one up to the other. */
+  private long passFrom;
 
-  private final long stateBytes;
-  private final @Nullable KeyIndex filed;
-  private final @Nullable PastPages pages;
+  private long passEnd;
+  private @Nullable Run run;
+  private @Nullable Segment inHand;
 
-  Scan(
-      JournalReader journal,
-      Filer filer,
-      KeyIndex index,
-      PastPages past,
-      List<OpenBatch> batches,
-      @Nullable NodeStates states,
-      SettlerLimits limits) {
-    this.states = states;
-    stateBytes = limits.stateBytes() / 2;
+  private static final class Run {
+    final long from;
+    final long last;
+    final boolean lacksStates;
+    int reads;
+
+    Run(long from, long last, boolean lacksStates) {
+      this.from = from;
+      this.last = last;
+      this.lacksStates = lacksStates;
+    }
+  }
+
+  Scan(JournalReader journal, Filer filer, KeyIndex index, StateReplay states) {
     this.journal = journal;
     this.filer = filer;
     this.index = index;
-    long through = batches.stream().mapToLong(OpenBatch::through).min().orElseThrow();
-    join = new Join(through, limits.matches(), null);
-    batches.forEach(join::add);
-    filed = states == null && index.hasRoomFrom(through + 1) ? index.emptyFrom(through + 1) : null;
-    pages = states == null && filed == null ? past : null;
+    this.states = states;
   }
 
-  /** The heap that it takes with what is to join the index, by estimate. */
-  long filedBytes() {
-    return filed == null ? 0 : filed.bytes();
+  void add(OpenBatch batch) {
+    waiting.add(batch);
   }
 
-  /** Takes one more batch, unless it has passed an epoch that the batch needs. */
-  boolean admit(OpenBatch batch) {
-    if (batch.through() < join.through()) {
-      return false;
-    }
-    join.add(batch);
-    return true;
+  boolean hasWork() {
+    return !waiting.isEmpty() || !ready.isEmpty() || inHand != null;
   }
 
-  boolean isOver() {
-    return hasReachedIndex()
-        || (filed == null && join.isEmpty())
-        || (pages != null && pages.segmentOf(join.through() + 1) != null);
-  }
-
-  /** Reads on, and returns the work done. */
-  long advance(long budget, Consumer<OpenBatch> stalled) {
-    if (filed == null) {
-      join.skipUnwanted(index.first() - 1);
+  /**
+   * Reads on until some batches are {@link #ready}, and returns the work done.
+   *
+   * @param present the first epoch that the settler has not followed. It reads only earlier ones
+   */
+  long advance(long budget, long present) {
+    if (!ready.isEmpty()) {
+      return 0;
     }
-    long work = states == null ? 0 : states.catchUp(journal, join.through() + 1, budget);
-    long last = filed == null ? join.lastWanted() : Epochs.FOREVER;
-    while (work < budget && !join.isFull() && !isOver() && join.through() < last) {
-      long next = join.through() + 1;
-      long end = pages == null ? index.first() : pages.nextAfter(next, index.first());
-      Batch epochs = journal.read(next, end - 1);
-      if (states != null) {
-        states.follow(epochs);
-      }
-      work += 1L + epochs.events().size() + join.take(epochs, file(epochs));
+    run = run == null ? nextRun(present) : run;
+    if (run == null) {
+      return 0;
     }
-    if (states != null) {
-      join.wakeAll();
+    long work = 1;
+    if (inHand == null) {
+      hold(index.segmentOf(run.from));
     }
-    join.answer(stalled);
-    if (states != null) {
-      var _ = states.shed(stateBytes, join.through());
+    while (!isFilled(run) && work < budget) {
+      long next = inHand == null ? run.from : inHand.to() + 1;
+      Batch epochs = journal.read(next, index.nextAfter(next, present) - 1);
+      Segment filled = index.fill(epochs, filer, journal.ageOf(epochs.through()));
+      work += 1L + epochs.events().size();
+      run.reads = inHand == null || filled.equals(inHand) ? run.reads + 1 : MOST_READS;
+      hold(inHand == null ? filled : inHand);
+    }
+    if (run.lacksStates && states.isNeededFor(run.from)) {
+      return work + states.advance(run.from, run.from, budget);
+    }
+    if (inHand != null && isFilled(run)) {
+      endRun(run.from, inHand.to());
     }
     return work;
   }
 
-  private Segment file(Batch epochs) {
-    if (filed != null) {
-      return filed.add(epochs, filer);
-    } else if (pages != null) {
-      return pages.add(epochs, filer);
-    }
-    return filer.file(epochs, rows -> new Segment(epochs.epoch(), rows));
+  private boolean isFilled(Run open) {
+    return inHand != null
+        && (inHand.to() >= open.last
+            || open.reads >= MOST_READS
+            || inHand.isFull()
+            || index.has(inHand.to() + 1));
   }
 
-  /** Ends the pass where it stands, and gives up the batches that need more. */
-  void end(Consumer<OpenBatch> unfinished) {
-    if (filed != null && hasReachedIndex()) {
-      index.prepend(filed);
+  private @Nullable Run nextRun(long present) {
+    hold(null);
+    waiting.removeIf(OpenBatch::hasEnded);
+    if (waiting.isEmpty()) {
+      return null;
     }
-    join.handOver(unfinished);
+    waiting.sort(Comparator.comparingLong(OpenBatch::through));
+    if (waiting.stream().noneMatch(this::isInThisPass)) {
+      passFrom = 0;
+      passEnd = present;
+    }
+    long from = waiting.stream().filter(this::isInThisPass).findFirst().orElseThrow().through() + 1;
+    long last = from - 1;
+    boolean lacksStates = false;
+    for (OpenBatch batch : waiting) {
+      if (batch.through() >= from - 1 && batch.through() <= last) {
+        last = Math.max(last, batch.lastEpoch());
+        lacksStates |= batch.through() == from - 1 && batch.lacksStates();
+      }
+    }
+    passFrom = from + 1;
+    return new Run(from, Math.min(last, present - 1), lacksStates);
   }
 
-  private boolean hasReachedIndex() {
-    return join.through() + 1 >= index.first();
+  private boolean isInThisPass(OpenBatch batch) {
+    return batch.through() + 1 >= passFrom && batch.through() + 1 < passEnd;
+  }
+
+  private void endRun(long from, long to) {
+    run = null;
+    waiting.removeIf(
+        batch -> batch.through() >= from - 1 && batch.through() < to && ready.add(batch));
+  }
+
+  private void hold(@Nullable Segment segment) {
+    index.swapInHand(inHand, segment);
+    inHand = segment;
+  }
+
+  /** Frees the heap of its replay. Batches that it has let go may still be reading that. */
+  void rest() {
+    states.end();
+  }
+
+  /** Stops where it stands, and gives up all its batches. */
+  void end(Consumer<OpenBatch> successor) {
+    ready.forEach(successor);
+    ready.clear();
+    waiting.forEach(successor);
+    waiting.clear();
+    run = null;
+    hold(null);
   }
 }

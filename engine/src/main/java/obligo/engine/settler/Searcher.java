@@ -85,6 +85,7 @@ final class Searcher {
 
   void prefetchEvents(Segment segment) {
     long sum = 0;
+    size = segment.isOnDisk() ? 0 : size;
     for (int i = 0; i < size; i++) {
       sum += segment.event(cursors[i]).type();
     }

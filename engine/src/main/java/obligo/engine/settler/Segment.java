@@ -3,14 +3,17 @@ package obligo.engine.settler;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import obligo.model.Event;
 import obligo.model.Prefetch;
 import obligo.protocol.Gap;
+import obligo.state.Scratch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * row | digest, high 64 | low 32 | index 20, epoch 12 | earlier group | count | position | sibling |
  * </pre>
  *
- * <p>A row has its event too if some query reads more than the key.
+ * <p>A row has its event too if some query reads more than the key. A segment that will grow no
+ * more can move to the disk, and its rows keep their numbers there.
  */
 final class Segment {
   static final int ROW_BYTES = 48;
@@ -38,30 +42,30 @@ final class Segment {
   private static final int COUNT = 5;
   private static final int POSITION = 6;
   private static final int SIBLING = 7;
-  private static final int WIDTH = 8;
+  static final int WIDTH = 8;
 
   private static final int EPOCH_BITS = 12;
-  private static final int EMPTY_BYTES = 240;
+  private static final int EMPTY_BYTES = 320;
   private static final int EPOCH_BYTES = 20;
   private static final int GAP_BYTES = 40;
 
-  private final int[] cells;
-  private final @Nullable Event[] events;
+  private int[] cells;
+  private @Nullable Event[] events;
 
   /** Each has its newest group, plus one. */
-  private final int[] buckets;
+  private int[] buckets;
 
   private final int shift;
 
   /** Each index's groups are chained too. The first has the newest plus one, by index. */
   private int[] newestOfIndex = {};
 
-  private final int[] earlierOfIndex;
+  private int[] earlierOfIndex;
 
   /** The epochs that have rows, and the first row of each. */
-  private final LongArrayList epochs = new LongArrayList();
+  private LongArrayList epochs = new LongArrayList();
 
-  private final IntArrayList starts = new IntArrayList();
+  private IntArrayList starts = new IntArrayList();
   private final List<Gap> gaps = new ArrayList<>(0);
   private final long from;
   private long to;
@@ -69,10 +73,22 @@ final class Segment {
   private int size;
   private int linked;
   private long bytes;
+  private final int capacity;
+  private int epochCount;
+
+  /** Its arrays, once it {@link #isOnDisk}. One with no rows has none. */
+  private @Nullable SavedRows saved;
+
+  private boolean isOnDisk;
+  private @Nullable SegmentFilter filter;
+  private int filterBit;
+  private int users;
+  private boolean isDropped;
 
   /** An empty one with room for so many rows, whose first epoch will be this. */
   Segment(long from, int capacity) {
     this.from = from;
+    this.capacity = capacity;
     to = from - 1;
     cells = new int[capacity * WIDTH];
     events = new Event[capacity];
@@ -103,12 +119,90 @@ final class Segment {
     return size;
   }
 
+  /** The heap that it takes, by estimate. */
   long bytes() {
     return bytes;
   }
 
   boolean hasRoomFor(int rows) {
-    return size + rows <= events.length && epochs.size() < 1 << EPOCH_BITS;
+    return size + rows <= capacity && epochCount < 1 << EPOCH_BITS;
+  }
+
+  /** Whether another epoch like its others would not fit. */
+  boolean isFull() {
+    return isOnDisk || !hasRoomFor(size / Math.max(1, epochCount));
+  }
+
+  boolean isOnDisk() {
+    return isOnDisk;
+  }
+
+  /** Moves to the disk if there is room, and adds its keys to a filter if it is given one. */
+  boolean moveTo(Scratch scratch, Supplier<@Nullable SegmentFilter> filters) {
+    if (size > 0) {
+      var arrays =
+          new SavedRows.Arrays(
+              size,
+              cells,
+              events,
+              earlierOfIndex,
+              buckets,
+              newestOfIndex,
+              epochs.toLongArray(),
+              starts.toIntArray());
+      SavedRows rows = SavedRows.save(arrays, scratch);
+      if (rows == null) {
+        return false;
+      }
+      filter = filters.get();
+      filterBit = filter == null ? 0 : filter.add(this);
+      saved = rows;
+    }
+    isOnDisk = true;
+    cells = IntArrays.EMPTY_ARRAY;
+    earlierOfIndex = IntArrays.EMPTY_ARRAY;
+    buckets = IntArrays.EMPTY_ARRAY;
+    newestOfIndex = IntArrays.EMPTY_ARRAY;
+    events = new Event[0];
+    epochs = new LongArrayList(0);
+    starts = new IntArrayList(0);
+    bytes = EMPTY_BYTES + (long) GAP_BYTES * gaps.size();
+    return true;
+  }
+
+  /** The filter that knows its keys, if any. */
+  @Nullable SegmentFilter filter() {
+    return filter;
+  }
+
+  /** The number of its bit in that. */
+  int filterBit() {
+    return filterBit;
+  }
+
+  /** It can be searched until {@link #endUse}, even if the index drops it. */
+  void beginUse() {
+    users++;
+  }
+
+  void endUse() {
+    users--;
+    releaseIfOver();
+  }
+
+  /** Notes that the index no longer has it. */
+  void drop() {
+    isDropped = true;
+    releaseIfOver();
+  }
+
+  private void releaseIfOver() {
+    if (isDropped && users == 0 && saved != null) {
+      saved.release();
+      if (filter != null) {
+        filter.release();
+      }
+    }
   }
 
   /** Adds a row to the next epoch. It can be found once that has {@linkplain #end ended}. */
@@ -117,7 +211,7 @@ final class Segment {
     cells[at + UPPER] = (int) (high >>> Integer.SIZE);
     cells[at + LOWER] = (int) high;
     cells[at + LOW] = low;
-    cells[at + INDEX_AND_EPOCH] = index << EPOCH_BITS | epochs.size();
+    cells[at + INDEX_AND_EPOCH] = index << EPOCH_BITS | epochCount;
     cells[at + POSITION] = position;
     if (event != null) {
       events[size] = event;
@@ -139,6 +233,7 @@ final class Segment {
     int start = linked;
     epochs.add(epoch);
     starts.add(start);
+    epochCount++;
     bytes += EPOCH_BYTES + eventBytes;
     while (linked < size) {
       int end = Math.min(size, linked + Prefetch.BUNCH);
@@ -181,32 +276,58 @@ final class Segment {
     long guess = Math.max(0, epoch - from);
     if (guess == 0) {
       return 0;
-    } else if (guess < epochs.size() && epochs.getLong((int) guess) == epoch) {
-      return starts.getInt((int) guess);
+    } else if (guess < epochCount && epochAt((int) guess) == epoch) {
+      return startAt((int) guess);
     }
-    int found = Arrays.binarySearch(epochs.elements(), 0, epochs.size(), epoch);
-    int place = found >= 0 ? found : -found - 1;
-    return place == epochs.size() ? size : starts.getInt(place);
+    int least = 0;
+    for (int most = epochCount; least < most; ) {
+      int middle = (least + most) >>> 1;
+      if (epochAt(middle) < epoch) {
+        least = middle + 1;
+      } else {
+        most = middle;
+      }
+    }
+    return least == epochCount ? size : startAt(least);
+  }
+
+  private long epochAt(int place) {
+    return saved == null ? epochs.getLong(place) : saved.epoch(place);
+  }
+
+  private int startAt(int place) {
+    return saved == null ? starts.getInt(place) : saved.start(place);
+  }
+
+  private int cell(int row, int column) {
+    return saved == null ? cells[row * WIDTH + column] : saved.cell(row, column);
+  }
+
+  private int newestIn(int bucket) {
+    return (saved == null ? buckets[bucket] : saved.bucket(bucket)) - 1;
   }
 
   /** The newest group that could have this digest, or -1. */
   int newest(long high) {
-    return buckets[bucketOf(high)] - 1;
+    return newestIn(bucketOf(high));
   }
 
   /** The newest group of an index, or -1. */
   int newestOf(int index) {
+    if (saved != null) {
+      return saved.newestOfIndex(index) - 1;
+    }
     return index < newestOfIndex.length ? newestOfIndex[index] - 1 : -1;
   }
 
   /** The group before this one in its index, or -1. */
   int earlierOfIndex(int group) {
-    return earlierOfIndex[group];
+    return saved == null ? earlierOfIndex[group] : saved.earlierOfIndex(group);
   }
 
   /** The next group of a chain, or -1. */
   int earlier(int group) {
-    return cells[group * WIDTH + EARLIER];
+    return cell(group, EARLIER);
   }
 
   /**
@@ -216,7 +337,7 @@ final class Segment {
   void find(long high, long rest, int first, int end, long tag, LongArrayList found) {
     int known = found.size();
     for (int bucket = bucketOf(high & ~rest); bucket <= bucketOf(high | rest); bucket++) {
-      for (int group = buckets[bucket] - 1; group >= first; group = earlier(group)) {
+      for (int group = newestIn(bucket); group >= first; group = earlier(group)) {
         if (((high(group) ^ high) & ~rest) == 0 && group < end) {
           found.add(tag + group);
         }
@@ -232,38 +353,37 @@ final class Segment {
   }
 
   long high(int row) {
-    return (long) cells[row * WIDTH + UPPER] << Integer.SIZE
-        | Integer.toUnsignedLong(cells[row * WIDTH + LOWER]);
+    return (long) cell(row, UPPER) << Integer.SIZE | Integer.toUnsignedLong(cell(row, LOWER));
   }
 
   int low(int row) {
-    return cells[row * WIDTH + LOW];
+    return cell(row, LOW);
   }
 
   int index(int row) {
-    return cells[row * WIDTH + INDEX_AND_EPOCH] >>> EPOCH_BITS;
+    return cell(row, INDEX_AND_EPOCH) >>> EPOCH_BITS;
   }
 
   long epoch(int row) {
-    return epochs.getLong(cells[row * WIDTH + INDEX_AND_EPOCH] & ((1 << EPOCH_BITS) - 1));
+    return epochAt(cell(row, INDEX_AND_EPOCH) & ((1 << EPOCH_BITS) - 1));
   }
 
   /** How many rows a group has. It is 0 for a row that is not its group's first. */
   int count(int row) {
-    return cells[row * WIDTH + COUNT];
+    return cell(row, COUNT);
   }
 
   int position(int row) {
-    return cells[row * WIDTH + POSITION];
+    return cell(row, POSITION);
   }
 
   /** The next row of this one's group. It is 0 after the last. */
   int sibling(int row) {
-    return cells[row * WIDTH + SIBLING];
+    return cell(row, SIBLING);
   }
 
   /** It is an error to ask for the event of an index whose queries read only keys. */
   Event event(int row) {
-    return requireNonNull(events[row]);
+    return requireNonNull(saved == null ? events[row] : saved.event(row));
   }
 }

@@ -23,6 +23,7 @@ import obligo.protocol.Feed;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
+import obligo.state.Scratch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,15 +33,15 @@ import org.jspecify.annotations.Nullable;
  * place       it waits for                              and then goes to
  * unplanned   the version of the rules with its query   behind
  * behind      its turn to look up its keys              any place below, or behind again
- * stalled     credit, or a state to be replayed         behind
- * unscanned   the next scan, as the index lacks epochs  the scan
- * the scan    the journal to be read up to the index    behind, or stalled
+ * stalled     credit, or a state to catch up            behind
+ * a scan      epochs that the index lacks               behind, or any place below that
  * live        new epochs                                stalled
  * </pre>
  *
- * <p>So a late batch costs a lookup for each bundle and segment, and reads no journal unless it is
- * older than the index and no scan has lately read its epochs. It leaves from any place with its
- * last answer, or when it is cancelled.
+ * <p>The past has one index by key: the {@link KeyIndex} for events, and each state's {@link
+ * StateHistory}. What does not fit in the heap is on the disk, and a {@link Scan} only fills it. So
+ * a late batch costs a lookup for each bundle and segment. It leaves from any place with its last
+ * answer, or when it is cancelled.
  *
  * <p>One that finds its {@link Room} full is answered as far as it has come, and handed back. So
  * its asker polls while there is a shortage. Before that, one that is mostly over is cut down to
@@ -54,8 +55,11 @@ public final class Settler implements Answerer {
   /** A batch is far behind if it has so many epochs to look up. */
   private static final int FAR_EPOCHS = 64;
 
-  /** The index leaves this part of its bytes to the pages of the past, while they need it. */
-  private static final int PAGES_PART = 5;
+  /** No older epoch is recent, however far a rule looks back. */
+  private static final int RECENT_EPOCHS = 600;
+
+  /** A replay that cannot wait for steps reads so many events between two sheddings. */
+  private static final int REPLAYED_AT_ONCE = 1 << 14;
 
   /** A burst of events is remembered for about so many epochs. */
   private static final int CROWD_EPOCHS = 16;
@@ -81,19 +85,22 @@ public final class Settler implements Answerer {
   private final Deque<OpenBatch> farBehind = new ArrayDeque<>();
   private final Deque<OpenBatch> patient = new ArrayDeque<>();
   private final List<OpenBatch> stalled = new ArrayList<>();
-  private final List<OpenBatch> unscanned = new ArrayList<>();
   private final Deque<OpenBatch> cancelled = new ArrayDeque<>();
   private final Join live;
   private final Allowances allowances;
-  private final PastPages pages;
-  private KeyIndex index;
-  private @Nullable Scan scan;
+  private final KeyIndex index;
+
+  /** What rules usually ask about has its own, so that it never waits for a backlog. */
+  private final Scan recentScan;
+
+  private final Scan distantScan;
+  private final List<Scan> scans;
+  private final List<StateReplay> replays = new ArrayList<>();
+  private final StateReplay forACheckpoint;
   private byte @Nullable [] lastCheckpoint;
 
-  /** Once epochs are shed: the states from the last checkpoint on, on their way to an epoch. */
-  private @Nullable NodeStates trailing;
-
-  private long trailingTo;
+  /** The epoch of the checkpoint that waits for a replay, or -1. */
+  private long awaitedCheckpoint = -1;
 
   private boolean hasPlan;
   private boolean hasStates;
@@ -111,17 +118,18 @@ public final class Settler implements Answerer {
    */
   public Settler(
       int node, SavedEpochs journal, long secret, long pastEpochs, byte @Nullable [] checkpoint) {
-    this(node, journal, secret, pastEpochs, checkpoint, () -> SettlerLimits.USUAL);
+    this(node, journal, secret, pastEpochs, checkpoint, () -> SettlerLimits.USUAL, Scratch.NONE);
   }
 
-  /** The same, with other bounds, which it reads again in each epoch. */
+  /** The same, with other bounds, which it reads again in each epoch, and room on a disk. */
   public Settler(
       int node,
       SavedEpochs journal,
       long secret,
       long pastEpochs,
       byte @Nullable [] checkpoint,
-      Supplier<SettlerLimits> newestLimits) {
+      Supplier<SettlerLimits> newestLimits,
+      Scratch disk) {
     this.node = node;
     this.saved = journal;
     this.journal = new JournalReader(journal);
@@ -130,18 +138,28 @@ public final class Settler implements Answerer {
     allowances = new Allowances(limits.tests());
     var digest = new KeyDigest(secret);
     filer = new Filer(node, digest);
-    states = new NodeStates(journal, digest, pastEpochs > 0);
+    Scratch scratch = content -> journal.isShortOfRoom() ? null : disk.save(content);
+    states = new NodeStates(journal, digest, pastEpochs > 0, scratch);
     if (checkpoint != null) {
       states.restore(checkpoint);
     }
     lastCheckpoint = checkpoint;
-    lastingStates =
-        new LastingStates(states, this.journal, () -> states.asOf(lastCheckpoint), newestLimits);
+    lastingStates = new LastingStates(states, newReplay());
+    forACheckpoint = newReplay();
     searcher = new Searcher(node, filer, states, allowances);
     live = new Join(journal.next() - 1, limits.matches(), states);
-    index = new KeyIndex(live.through() + 1, limits.indexBytes(), keptEpochs);
-    pages = new PastPages(this::bytesForPages);
+    index = new KeyIndex(scratch);
+    recentScan = new Scan(this.journal, filer, index, newReplay());
+    distantScan = new Scan(this.journal, filer, index, newReplay());
+    scans = List.of(recentScan, distantScan);
     followLimits();
+  }
+
+  private StateReplay newReplay() {
+    replays.add(
+        new StateReplay(
+            states, journal, () -> states.asOf(lastCheckpoint), () -> limits.stateBytes() / 2));
+    return replays.getLast();
   }
 
   private void followLimits() {
@@ -150,16 +168,7 @@ public final class Settler implements Answerer {
     brief.resize(3 * limits.roomBytes());
     past.resize(limits.roomBytes());
     others.resize(limits.roomBytes());
-    resizeTheIndex();
-  }
-
-  private void resizeTheIndex() {
-    long share = limits.indexBytes();
-    index.resize(share - Math.min(pages.bytes(), share / PAGES_PART), keptEpochs);
-  }
-
-  private long bytesForPages() {
-    return limits.indexBytes() - index.bytes() - (scan == null ? 0 : scan.filedBytes());
+    index.resize(limits.indexBytes(), keptEpochs);
   }
 
   /** Learns a version of the rules. The queries of earlier ones can still be asked. */
@@ -167,12 +176,8 @@ public final class Settler implements Answerer {
     hasPlan = true;
     hasStates |= !plan.ruleSet().states().isEmpty();
     isIdle = false;
-    endScan();
-    lastingStates.endReplay();
+    replays.forEach(StateReplay::end);
     plan.ruleSet().states().forEach(states::declare);
-    if (trailing != null) {
-      plan.ruleSet().states().forEach(trailing::declare);
-    }
     // Events that were filed before a field was heard of lack it, though the journal may have it.
     boolean outdatesIndex = plan.ruleSet().schema().addedFields() > addedFields;
     addedFields = Math.max(addedFields, plan.ruleSet().schema().addedFields());
@@ -184,11 +189,10 @@ public final class Settler implements Answerer {
     }
     keptEpochs =
         plan.rules().stream().mapToLong(RecentPast::epochsFor).reduce(keptEpochs, Math::max);
-    resizeTheIndex();
+    index.resize(limits.indexBytes(), keptEpochs);
     if (outdatesIndex) {
-      pages.clear();
-      index = new KeyIndex(live.through() + 1, limits.indexBytes(), keptEpochs);
-      index.hideBefore(states.shedUntil());
+      scans.forEach(scan -> scan.end(batch -> queueOf(batch).add(batch)));
+      index.clear();
     }
     unplanned.removeIf(request -> open(request) && forget(request));
   }
@@ -238,6 +242,10 @@ public final class Settler implements Answerer {
       return false;
     }
     dropCancelled();
+    if (saved.isShortOfRoom()) {
+      index.leaveTheDisk();
+      states.leaveTheDisk();
+    }
     replayStates(budget);
     resumeStalled();
     // Answers leave at the end of a step, so costly batches give way, but never twice running.
@@ -246,15 +254,19 @@ public final class Settler implements Answerer {
     followJournal(budget);
     lookUp(farBehind, budget);
     lookUp(patient, hasGivenWay ? 0 : budget / 4);
-    scan(budget);
+    scans.forEach(scan -> scan(scan, budget));
     resumeStalled();
     boolean isLeft =
         !behind.isEmpty()
             || !farBehind.isEmpty()
             || !patient.isEmpty()
-            || scan != null
+            || recentScan.hasWork()
+            || distantScan.hasWork()
             || states.next() <= live.through()
-            || (trailing != null && trailing.next() < trailingTo);
+            || (awaitedCheckpoint >= 0 && states.lackACheckpointAt(awaitedCheckpoint));
+    if (!isLeft) {
+      scans.forEach(Scan::rest);
+    }
     isIdle = !isLeft && stalled.isEmpty() && unplanned.isEmpty() && !live.owesAnswers();
     return isLeft || journal.has(live.through() + 1);
   }
@@ -280,7 +292,7 @@ public final class Settler implements Answerer {
 
   /** A running count: about one unit for each event read, key looked up and obligation met. */
   public long workDone() {
-    return workDone + allowances.workDone();
+    return workDone + allowances.workDone() + index.workDone();
   }
 
   /** What askers need to know in order to shorten their keys. */
@@ -293,14 +305,9 @@ public final class Settler implements Answerer {
     return journal.eventsRead();
   }
 
-  /** A batch that asks about an earlier epoch may wait for a scan of the journal. */
-  public long firstIndexed() {
-    return index.first();
-  }
-
-  /** The heap that the index of recent epochs and the pages of the past take, by estimate. */
+  /** The heap that the index of events takes, by estimate. */
   public long indexBytes() {
-    return index.bytes() + pages.bytes();
+    return index.bytes();
   }
 
   /** The event types that could set further keys, if more than so many are set. Otherwise none. */
@@ -318,20 +325,10 @@ public final class Settler implements Answerer {
 
   /** Whether a checkpoint from this epoch on would be quick. If not, steps will make it so. */
   public boolean prepareCheckpoint(long keepFrom) {
-    if (states.shedUntil() <= keepFrom) {
-      trailing = null;
-      return true;
-    }
-    trailingTo = keepFrom;
-    return trailing().next() >= keepFrom;
-  }
-
-  private NodeStates trailing() {
-    isIdle = false;
-    if (trailing == null) {
-      trailing = states.asOf(lastCheckpoint);
-    }
-    return trailing;
+    boolean isQuick = !states.lackACheckpointAt(keepFrom);
+    awaitedCheckpoint = isQuick ? -1 : keepFrom;
+    isIdle &= isQuick;
+    return isQuick;
   }
 
   /**
@@ -350,17 +347,14 @@ public final class Settler implements Answerer {
     }
     long first = Math.min(keepFrom, saved.next());
     workDone += states.catchUp(journal, first, Long.MAX_VALUE);
+    while (states.lackACheckpointAt(first)) {
+      workDone += forACheckpoint.advance(first, first, REPLAYED_AT_ONCE);
+    }
     byte[] checkpoint = states.checkpoint(first, ifSmallFrom);
-    if (trailing != null || states.shedUntil() > first) {
-      workDone += trailing().catchUp(journal, first, Long.MAX_VALUE);
-      checkpoint = trailing().checkpoint(first, ifSmallFrom);
-    }
     lastCheckpoint = checkpoint;
-    lastingStates.noteCheckpoint(first);
-    if (scan != null && scan.states != null && scan.states.next() < first) {
-      // The journal is about to drop what they have yet to take.
-      endScan();
-    }
+    awaitedCheckpoint = -1;
+    forACheckpoint.end();
+    replays.forEach(replay -> replay.noteCheckpoint(first));
     return checkpoint;
   }
 
@@ -416,17 +410,10 @@ public final class Settler implements Answerer {
   /** Brings the states up to date, after a restart or a new declaration. */
   private void replayStates(int budget) {
     workDone += states.catchUp(journal, live.through() + 1, budget);
-    if (trailing != null) {
-      workDone += trailing.catchUp(journal, trailingTo, 2L * budget);
-      var _ = trailing.shed(limits.stateBytes() / 2, trailingTo);
+    if (awaitedCheckpoint >= 0 && states.lackACheckpointAt(awaitedCheckpoint)) {
+      workDone += forACheckpoint.advance(awaitedCheckpoint, awaitedCheckpoint, 2L * budget);
     }
-    if (states.shed(limits.stateBytes(), live.through() - UNSHED_EPOCHS)) {
-      if (scan != null && scan.states == null) {
-        endScan();
-      }
-      pages.clear();
-      index.hideBefore(states.shedUntil());
-    }
+    states.shed(limits.stateBytes(), live.through() - UNSHED_EPOCHS);
   }
 
   private void resumeStalled() {
@@ -462,17 +449,15 @@ public final class Settler implements Answerer {
     }
   }
 
-  /** The segment that a batch is to look up next, if it needs one that is in the heap. */
+  /** The segment that a batch is to look up next, if the index has all that it needs for that. */
   private @Nullable Segment nextSegment(OpenBatch batch) {
     long epoch = batch.through() + 1;
     if (batch.isComplete()) {
       return null;
     } else if (batch.unfinished() != null) {
       return batch.unfinished();
-    } else if (epoch < index.first()) {
-      return pages.segmentOf(epoch);
     }
-    return epoch <= live.through() ? index.segmentOf(epoch) : null;
+    return epoch > live.through() || batch.lacksStates() ? null : index.segmentOf(epoch);
   }
 
   private void place(OpenBatch batch) {
@@ -480,8 +465,9 @@ public final class Settler implements Answerer {
       queueOf(batch).add(batch);
     } else if (batch.through() >= live.through()) {
       goLive(batch);
-    } else if (batch.waitIn(past) && (scan == null || !scan.admit(batch))) {
-      unscanned.add(batch);
+    } else if (batch.waitIn(past)) {
+      boolean isRecent = journal.ageOf(batch.through()) <= Math.min(keptEpochs, RECENT_EPOCHS);
+      (isRecent && !batch.lacksStates() ? recentScan : distantScan).add(batch);
     }
   }
 
@@ -505,42 +491,23 @@ public final class Settler implements Answerer {
       Batch epochs = journal.read(live.through() + 1, Epochs.FOREVER);
       followLimits();
       Segment segment = index.add(epochs, filer);
-      pages.trim(epochs.through());
       states.follow(epochs);
       allowances.renew(epochs.events().size(), budget);
       busiest = Math.max(filer.busiest(), busiest - busiest / CROWD_EPOCHS);
       crowd = Crowd.of(busiest, states.mostKeys());
       workDone += 1L + epochs.events().size() + live.take(epochs, segment);
+      index.trim(saved.first());
     }
     live.answer(stalled::add);
   }
 
-  private void scan(int budget) {
-    if (scan == null) {
-      unscanned.removeIf(OpenBatch::hasEnded);
-      if (unscanned.isEmpty()) {
-        return;
-      }
-      NodeStates replay = states.shedUntil() == 0 ? null : states.asOf(lastCheckpoint);
-      states.setReplay(replay);
-      scan = new Scan(journal, filer, index, pages, unscanned, replay, limits);
-      unscanned.clear();
-    }
-    // It has twice the present's share, or it might never reach an index that moves on.
-    workDone += scan.advance(2L * budget, stalled::add);
-    pages.trim(live.through());
-    if (scan.isOver()) {
-      endScan();
-    }
-  }
-
-  private void endScan() {
-    if (scan != null) {
-      scan.end(unscanned::add);
-      scan = null;
-      states.setReplay(null);
-      unscanned.forEach(batch -> queueOf(batch).add(batch));
-      unscanned.clear();
+  /** It has twice the present's share, or it might never reach an index that moves on. */
+  private void scan(Scan scan, int budget) {
+    long limit = workDone() + 2L * budget;
+    while (scan.hasWork() && workDone() < limit) {
+      workDone += scan.advance(limit - workDone(), live.through() + 1);
+      lookUp(scan.ready, budget);
+      index.trim(saved.first());
     }
   }
 }

@@ -6,10 +6,10 @@ import obligo.engine.heap.ProcessHeap;
 /**
  * The bounds on a settler's heap and work. Reaching one costs time, and never an answer.
  *
- * @param indexBytes for the index of recent epochs and the pages of the past together
+ * @param indexBytes for the index of events. What does not fit goes to the disk
  * @param roomBytes for each {@link Room} of batches, but that of brief ones has three times this
- * @param stateBytes for its states, and half as much for each replay of them. Only their past gives
- *     way
+ * @param stateBytes for its states, and half as much for each replay of them. Only their past goes
+ *     to the disk
  * @param matches it searches for no further obligation once so many wait to be sent
  * @param tests a query's least {@linkplain Allowances allowance} for an epoch
  */

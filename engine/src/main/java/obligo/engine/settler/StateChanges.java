@@ -1,5 +1,6 @@
 package obligo.engine.settler;
 
+import java.util.ArrayList;
 import java.util.List;
 import obligo.protocol.Feed;
 
@@ -28,7 +29,11 @@ public final class StateChanges {
 
   /** Gives the keys that are set in these epochs, or none and false if all of them may be. */
   public boolean keysSetIn(long from, long to, Keys keys) {
-    List<StateHistory.Change> changes = history.changes(from, to, /* isNew= */ false, _ -> true);
+    List<StateHistory.Change> changes = new ArrayList<>();
+    for (long start = from; start <= to; start = history.endOfPart(start)) {
+      long last = Math.min(to, history.endOfPart(start) - 1);
+      changes.addAll(history.changesInPart(start, last, /* isNew= */ false, _ -> true));
+    }
     if (changes.stream().anyMatch(change -> change.value() >= Feed.RESET)) {
       return false;
     }
@@ -41,6 +46,9 @@ public final class StateChanges {
 
   /** Gives a key's value in the epoch {@code from}, and wherever it is set through {@code to}. */
   public void read(long keyHigh, int keyLow, long from, long to, Values values) {
-    history.read(keyHigh, keyLow, from, to, values::accept);
+    for (long start = from; start <= to; start = history.endOfPart(start)) {
+      long last = Math.min(to, history.endOfPart(start) - 1);
+      history.partWith(start).read(keyHigh, keyLow, start, last, values::accept);
+    }
   }
 }

@@ -18,14 +18,18 @@ final class StateFeed extends OpenBatch {
   }
 
   @Override
-  int findEvents(Segment segment, int mostMatches) {
+  int findEvents(Segment segment, long last, int mostMatches) {
     return 1;
   }
 
   @Override
+  long lastStatesToRead(int mostChanges) {
+    return history.lastToRead(through() + 1, mostChanges);
+  }
+
+  @Override
   void findStates(long epoch) {
-    for (var change :
-        history.startingBy(through() + 1).changes(through() + 1, epoch, !hasBegun, feed::has)) {
+    for (var change : history.changesInPart(through() + 1, epoch, !hasBegun, feed::has)) {
       matches()
           .addFed(
               change.keyHigh(), change.keyLow(), node, change.epoch(), change.value(), Values.NONE);

@@ -23,13 +23,16 @@ import obligo.model.Prefetch;
 import obligo.protocol.Feed;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Matches;
-import org.jspecify.annotations.Nullable;
+import obligo.state.Scratch;
 
 /**
  * The values of one state's keys at one node, in the epochs from {@code first} until {@link #next}.
  *
  * <p>A gap or a {@code restate} sets all keys at once, and is kept once, as a <b>reset</b>. A key's
  * value is that of its own last event or of the last reset, whichever came later.
+ *
+ * <p>When the heap is short it <b>sheds</b> its older epochs to its {@link StatePast}. A reader
+ * asks for the {@linkplain #partWith part} that has an epoch, which is a history too.
  */
 final class StateHistory {
   /** Takes a key's value from an epoch on. It may be the value that the key had before. */
@@ -51,7 +54,7 @@ final class StateHistory {
   /** Its epochs before this one were {@linkplain #shedBefore shed}, and so are not unknown. */
   private long shedUntil;
 
-  private @Nullable StateHistory replay;
+  private StatePast past = new StatePast();
 
   /** No more keys than this differ from the last reset. */
   private long mostSetKeys = Integer.MAX_VALUE;
@@ -181,7 +184,7 @@ final class StateHistory {
 
   /** The same for the key whose newest row in the log is this, if it has any. */
   void readFrom(int newest, long from, long to, Sink sink) {
-    if (to >= next || from < shedUntil) {
+    if (to >= next || (Math.max(from, first) < shedUntil && to >= first)) {
       throw new IllegalArgumentException("epochs %d to %d are not all held".formatted(from, to));
     }
     if (from < first) {
@@ -246,32 +249,101 @@ final class StateHistory {
     return changes;
   }
 
+  /** The same from whichever part has these epochs. */
+  List<Change> changesInPart(long from, long to, boolean isNew, LongPredicate chosen) {
+    return partWith(from).changes(from, to, isNew || from == first, chosen);
+  }
+
   private boolean outlasts(int row, int reset) {
     return row != StateLog.NONE && log.epoch(row) >= resets.epoch(reset);
   }
 
-  /** Forgets epochs that may still be asked about. Only a replay of the journal can tell them. */
-  void shedBefore(long epoch) {
-    if (epoch > first) {
-      forgetBefore(epoch);
+  /** The epoch after which a key's value may first change again, as far as this part can tell. */
+  long quietThrough(int newest, long epoch) {
+    if (epoch < first) {
+      return first - 1;
+    }
+    long reset = resets.epoch(resets.lastThrough(epoch) + 1);
+    return Math.min(next, Math.min(reset, log.firstEpochAfter(newest, epoch))) - 1;
+  }
+
+  /** Its log has no epoch before this one. It is 0 if it has shed none that is still known. */
+  long shedUntil() {
+    return shedUntil;
+  }
+
+  /** Has it shed to the same past as another history of its state. */
+  void shareThePastOf(StateHistory other) {
+    past = other.past;
+  }
+
+  StatePast past() {
+    return past;
+  }
+
+  /** Moves the epochs before one to the disk. If that has no room, only a replay can tell them. */
+  void shedBefore(long epoch, Scratch scratch) {
+    if (epoch > Math.max(first, shedUntil)) {
+      past.add(
+          shedUntil,
+          epoch,
+          () -> {
+            StateHistory page = before(epoch);
+            return page.log.moveTo(scratch) ? page : null;
+          });
+      dropRowsBefore(epoch);
       shedUntil = epoch;
     }
   }
 
-  /** Notes that nobody can ask about the epochs before this one any more. */
-  void noteUnwanted(long epoch) {
-    shedUntil = shedUntil <= epoch ? 0 : shedUntil;
-  }
-
-  void setReplay(@Nullable StateHistory ofAScan) {
-    replay = ofAScan;
+  /** A copy that has not taken the epochs from this one on. */
+  StateHistory before(long epoch) {
+    var copy =
+        new StateHistory(first, Math.max(first, epoch), resets.before(Math.max(first, epoch)));
+    int end = log.firstRowFrom(copy.next);
+    copy.log = log.with(row -> row < end);
+    copy.shedUntil = shedUntil;
+    return copy;
   }
 
   /**
-   * The history to read from an epoch on. It is an error if that is shed, and no scan replays it.
+   * The first epoch from this one on that was shed and is not kept, or else the greatest number.
    */
-  StateHistory startingBy(long epoch) {
-    return epoch < shedUntil ? Objects.requireNonNull(replay) : this;
+  long endOfKept(long epoch) {
+    long end = Math.max(epoch, first);
+    end = end < shedUntil ? past.endOfKept(end) : end;
+    return end < shedUntil ? end : Long.MAX_VALUE;
+  }
+
+  /**
+   * The history to read an epoch from, and those after it up to {@link #endOfPart}. It is an error
+   * if that is not {@linkplain #endOfKept kept}.
+   */
+  StateHistory partWith(long epoch) {
+    return epoch < first || epoch >= shedUntil ? this : Objects.requireNonNull(past.holding(epoch));
+  }
+
+  /** The end of what one part has from an epoch on. It is that epoch if it is not kept. */
+  long endOfPart(long epoch) {
+    if (epoch >= shedUntil) {
+      return Long.MAX_VALUE;
+    }
+    StateHistory part = epoch < first ? null : past.holding(epoch);
+    return part == null ? Math.max(epoch, first) : part.next;
+  }
+
+  /**
+   * The last epoch that one reading from another may cover, if it is to meet about so many changes
+   * at most. It is before that other if that is not kept.
+   */
+  long lastToRead(long from, int mostChanges) {
+    long last = endOfPart(from) - 1;
+    if (last < from || from < first) {
+      return last;
+    }
+    StateLog rows = partWith(from).log;
+    int beyond = rows.size() <= mostChanges ? rows.size() : rows.firstRowFrom(from) + mostChanges;
+    return beyond < rows.size() ? Math.min(last, rows.epoch(beyond)) : last;
   }
 
   /** Keeps only the last values from before an epoch, which must not be after {@link #next}. */
@@ -280,6 +352,13 @@ final class StateHistory {
       return;
     }
     first = epoch;
+    if (epoch >= shedUntil) {
+      shedUntil = 0;
+      dropRowsBefore(epoch);
+    }
+  }
+
+  private void dropRowsBefore(long epoch) {
     resets.dropFirst(resets.lastThrough(epoch - 1));
     int later = log.firstRowFrom(epoch);
     StateLog all = log;
@@ -289,6 +368,26 @@ final class StateHistory {
             row >= later
                 || (inForce.get(row) && outlasts(row, 0) && all.value(row) != resets.value(0));
     log = IntStream.range(0, later).allMatch(matters) ? all : all.with(matters);
+  }
+
+  /** Whether it has shed the values that a checkpoint would begin with, and they are not kept. */
+  boolean lacksACheckpointAt(long keepFrom) {
+    long start = Math.max(first, keepFrom);
+    return start < shedUntil && past.reaching(start) == null;
+  }
+
+  /**
+   * Forgets the epochs before one, and writes what a successor needs. If later ones were shed too,
+   * that is only the values at that epoch, and it is an error if those are not kept.
+   */
+  void checkpoint(long keepFrom, ByteWriter out) {
+    long start = Math.max(first, Math.min(keepFrom, next));
+    StateHistory written =
+        start < shedUntil ? Objects.requireNonNull(past.reaching(start)).before(start) : this;
+    written.forgetBefore(start);
+    written.write(out);
+    forgetBefore(start);
+    past.dropBefore(shedUntil == 0 ? Long.MAX_VALUE : start);
   }
 
   /** Undoes the epochs from this one on, as far back as it can, so as to take them again. */
@@ -304,7 +403,7 @@ final class StateHistory {
    * | first | next | resets | count of keys | for each: digest, high 64 | low 32 | its events |
    * </pre>
    */
-  void write(ByteWriter out) {
+  private void write(ByteWriter out) {
     out.writeVarint(first);
     out.writeVarint(next - first);
     resets.write(out);

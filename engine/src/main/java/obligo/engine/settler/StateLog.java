@@ -3,6 +3,8 @@ package obligo.engine.settler;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
+import obligo.state.Scratch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The values that a state's keys were given, as rows in the order of their epochs. A key has at
@@ -32,6 +34,46 @@ final class StateLog {
   private int size;
   private int keys;
 
+  /** The rows and then the table, two cells to a word, once it is on the disk. */
+  private Scratch.@Nullable Words saved;
+
+  private int cells = table.length;
+
+  /** Moves to the disk if there is room. It is an error to set a key after that. */
+  boolean moveTo(Scratch scratch) {
+    saved =
+        scratch.save(
+            out -> {
+              Arrays.stream(words, 0, size * WIDTH).forEach(out);
+              for (int cell = 0; cell < cells; cell += 2) {
+                out.accept((long) table[cell + 1] << Integer.SIZE | table[cell]);
+              }
+            });
+    if (saved != null) {
+      words = new long[0];
+      table = new int[0];
+    }
+    return saved != null;
+  }
+
+  /** Gives its room on the disk back. */
+  void release() {
+    if (saved != null) {
+      saved.release();
+    }
+  }
+
+  private long word(int row, int column) {
+    return saved == null ? words[row * WIDTH + column] : saved.get((long) row * WIDTH + column);
+  }
+
+  /** The row that a cell of the table has, or {@link #NONE}. */
+  private int rowIn(int cell) {
+    return saved == null
+        ? table[cell] - 1
+        : (int) (saved.get((long) size * WIDTH + (cell >> 1)) >>> ((cell & 1) * Integer.SIZE)) - 1;
+  }
+
   int size() {
     return size;
   }
@@ -57,8 +99,9 @@ final class StateLog {
     words[size * WIDTH + 3] =
         earlier == NONE ? size : (depth(earlier) + 1L) << Integer.SIZE | leapAfter(earlier);
     table[cell] = ++size;
-    if (earlier == NONE && 2 * ++keys > table.length) {
-      table = new int[2 * table.length];
+    if (earlier == NONE && 2 * ++keys > cells) {
+      cells *= 2;
+      table = new int[cells];
       for (int row = 0; row < size; row++) {
         table[cellOf(high(row), low(row))] = row + 1;
       }
@@ -71,25 +114,39 @@ final class StateLog {
   }
 
   private int depth(int row) {
-    return (int) (words[row * WIDTH + 3] >>> Integer.SIZE);
+    return (int) (word(row, 3) >>> Integer.SIZE);
   }
 
   private int leap(int row) {
-    return (int) words[row * WIDTH + 3];
+    return (int) word(row, 3);
   }
 
   /** Of a key's rows up to this one, the last in or before an epoch, or {@link #NONE}. */
   int lastThrough(int newest, long epoch) {
     int row = newest;
     while (row != NONE && epoch(row) > epoch) {
-      row = leap(row) < earlier(row) && epoch(leap(row)) > epoch ? leap(row) : earlier(row);
+      row = stepBack(row, epoch);
     }
     return row;
   }
 
+  /** Of a key's rows up to this one, the epoch of the first after another, or else the greatest. */
+  long firstEpochAfter(int newest, long epoch) {
+    long first = Long.MAX_VALUE;
+    for (int row = newest; row != NONE && epoch(row) > epoch; row = stepBack(row, epoch)) {
+      first = epoch(row);
+    }
+    return first;
+  }
+
+  /** It passes over no row that is the first after an epoch. */
+  private int stepBack(int row, long epoch) {
+    return leap(row) < earlier(row) && epoch(leap(row)) > epoch ? leap(row) : earlier(row);
+  }
+
   /** A key's newest row, or {@link #NONE}. */
   int newest(long high, int low) {
-    return table[cellOf(high, low)] - 1;
+    return rowIn(cellOf(high, low));
   }
 
   /** The same for any key that begins with so many first bits of this word. */
@@ -97,7 +154,7 @@ final class StateLog {
     long rest = -1L >>> bits;
     int last = homeOf(prefix | rest);
     for (int at = homeOf(prefix & ~rest); ; at++) {
-      int row = table[at & (table.length - 1)] - 1;
+      int row = rowIn(at & (cells - 1));
       if (row == NONE ? at >= last : ((high(row) ^ prefix) & ~rest) == 0) {
         return row;
       }
@@ -106,7 +163,7 @@ final class StateLog {
 
   /** Reads what a search for this key will into the cache. The result means nothing. */
   long touch(long high) {
-    return size == 0 ? 0 : high(Math.max(0, table[homeOf(high)] - 1));
+    return size == 0 ? 0 : high(Math.max(0, rowIn(homeOf(high))));
   }
 
   /** The first row of this epoch or a later one, or the size. Recent ones are found soonest. */
@@ -129,24 +186,24 @@ final class StateLog {
   }
 
   long high(int row) {
-    return words[row * WIDTH];
+    return word(row, 0);
   }
 
   int low(int row) {
-    return (int) (words[row * WIDTH + 1] >>> Integer.SIZE);
+    return (int) (word(row, 1) >>> Integer.SIZE);
   }
 
   /** The row of the same key before this one, or {@link #NONE}. */
   int earlier(int row) {
-    return (int) words[row * WIDTH + 1];
+    return (int) word(row, 1);
   }
 
   long epoch(int row) {
-    return words[row * WIDTH + 2] >> VALUE_BITS;
+    return word(row, 2) >> VALUE_BITS;
   }
 
   int value(int row) {
-    return (int) words[row * WIDTH + 2] & ((1 << VALUE_BITS) - 1);
+    return (int) word(row, 2) & ((1 << VALUE_BITS) - 1);
   }
 
   /** Of the rows before this one, those that are their keys' last. */
@@ -173,8 +230,8 @@ final class StateLog {
   }
 
   private int cellOf(long high, int low) {
-    for (int at = homeOf(high); ; at = (at + 1) & (table.length - 1)) {
-      int row = table[at] - 1;
+    for (int at = homeOf(high); ; at = (at + 1) & (cells - 1)) {
+      int row = rowIn(at);
       if (row == NONE || (high(row) == high && low(row) == low)) {
         return at;
       }
@@ -182,6 +239,6 @@ final class StateLog {
   }
 
   private int homeOf(long high) {
-    return (int) Math.unsignedMultiplyHigh(high, table.length);
+    return (int) Math.unsignedMultiplyHigh(high, cells);
   }
 }

@@ -43,6 +43,14 @@ final class Timeline {
     return -Arrays.binarySearch(entries, 0, size, (epoch << VALUE_BITS) | VALUE_MASK) - 2;
   }
 
+  /** Another, with the entries before an epoch. */
+  Timeline before(long epoch) {
+    var copy = new Timeline();
+    copy.size = lastThrough(epoch - 1) + 1;
+    copy.entries = Arrays.copyOf(entries, copy.size);
+    return copy;
+  }
+
   void clear() {
     size = 0;
   }

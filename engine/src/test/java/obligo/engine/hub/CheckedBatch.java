@@ -19,6 +19,7 @@ import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
 import obligo.protocol.Question;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A batch whose answers are held to the coverage invariant, by reading the traces in the plainest
@@ -51,6 +52,7 @@ final class CheckedBatch implements Peers.Listener {
   private final boolean hasPast;
   private final List<Row> rows = new ArrayList<>();
   private final List<Gap> gaps = new ArrayList<>();
+  private @Nullable Known known;
   private Coverage coverage = Coverage.NOTHING;
   private boolean ended;
 
@@ -220,8 +222,19 @@ final class CheckedBatch implements Peers.Listener {
         row);
   }
 
+  /** A value that has been worked out. The next epoch's is usually asked for next. */
+  private record Known(State state, long key, int node, long epoch, int value) {}
+
   private int trueState(State state, long key, int node, long epoch) {
+    known = new Known(state, key, node, epoch, searchBack(state, key, node, epoch));
+    return known.value;
+  }
+
+  private int searchBack(State state, long key, int node, long epoch) {
     for (long at = epoch; at >= 0; at--) {
+      if (known != null && known.equals(new Known(state, key, node, at, known.value))) {
+        return known.value;
+      }
       Batch saved = journals.get(node).truthAt(at);
       if (saved.end() != Batch.End.SEAL) {
         return Matches.UNKNOWN;

@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import obligo.engine.settler.SettlerLimits;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Epochs;
@@ -101,7 +102,13 @@ class CoverageInvariantTest {
       hasPast = random.nextInt(4) == 0;
       keys = 1 + random.nextInt(random.nextBoolean() ? 6 : 200);
       journals = Stream.generate(this::trace).limit(4).toList();
-      cluster = new TestCluster(PLAN, journals, hasPast ? 9 : 0, room());
+      // These follow from the seed alone, so that they change no other draw.
+      long stateBytes = seed % 3 == 0 ? 1 << 26 : 100L << (seed % 7);
+      long diskBytes = seed % 4 < 2 ? Long.MAX_VALUE : seed % 4 == 2 ? 0 : 5_000;
+      SettlerLimits usual = SettlerLimits.USUAL;
+      var ofSettlers =
+          new SettlerLimits(room(), usual.roomBytes(), stateBytes, usual.matches(), usual.tests());
+      cluster = new TestCluster(PLAN, journals, hasPast ? 9 : 0, ofSettlers, diskBytes);
       int partitions = random.nextBoolean() ? 1 : 1 + random.nextInt(3);
       int partition = random.nextInt(partitions);
       var limits = new HubLimits(room(), HubLimits.USUAL.batchBytes());

@@ -28,6 +28,7 @@ import obligo.protocol.KeyDigest;
 import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
 import obligo.protocol.Question;
+import obligo.state.Scratch;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -167,7 +168,8 @@ class OldQuestionsTest {
   }
 
   private Settler start(byte @Nullable [] checkpoint) {
-    var started = new Settler(0, journal, TestCluster.SECRET, 0, checkpoint, () -> limits);
+    var started =
+        new Settler(0, journal, TestCluster.SECRET, 0, checkpoint, () -> limits, Scratch.NONE);
     started.addPlan(PLAN);
     while (started.step(1 << 20)) {}
     return started;

@@ -16,6 +16,7 @@ import obligo.planner.Need;
 import obligo.planner.Plan;
 import obligo.planner.Query;
 import obligo.planner.Values;
+import obligo.state.Scratch;
 import org.junit.jupiter.api.Test;
 
 /** A settler keeps for a while what it has read from before its index. All answers are checked. */
@@ -110,10 +111,10 @@ class ScannedPastTest {
     Query held = learn(OF_A_STATE).getFirst();
     runUntil(1_000);
     ask(held, 7, 0, 99);
-    assertThat(settler.firstIndexed()).isLessThan(900);
+    assertThat(settler.lastingStates().isShed(900)).isFalse();
 
     runUntil(1_045);
-    assertThat(settler.firstIndexed()).as("the first epoch after what is shed").isGreaterThan(900);
+    assertThat(settler.lastingStates().isShed(900)).isTrue();
 
     ask(held, 7, 0, 99);
   }
@@ -138,7 +139,7 @@ class ScannedPastTest {
     var limits =
         new SettlerLimits(
             indexBytes, usual.roomBytes(), stateBytes, usual.matches(), usual.tests());
-    return new Settler(0, journal, TestCluster.SECRET, 0, null, () -> limits);
+    return new Settler(0, journal, TestCluster.SECRET, 0, null, () -> limits, Scratch.NONE);
   }
 
   private List<Query> learn(String rules) {

@@ -18,6 +18,7 @@ import obligo.planner.Plan;
 import obligo.planner.Values;
 import obligo.protocol.Answers;
 import obligo.protocol.AnswersAhead;
+import obligo.state.Scratch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -108,7 +109,7 @@ class SettlerLimitsTest {
     var limits =
         new SettlerLimits(
             indexBytes, ROOM_BYTES, ROOM_BYTES, MOST_MATCHES, SettlerLimits.USUAL.tests());
-    var settler = new Settler(0, journal, TestCluster.SECRET, 0, null, () -> limits);
+    var settler = new Settler(0, journal, TestCluster.SECRET, 0, null, () -> limits, Scratch.NONE);
     settler.addPlan(PLAN);
     return settler;
   }

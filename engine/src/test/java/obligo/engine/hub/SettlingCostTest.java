@@ -59,7 +59,7 @@ class SettlingCostTest {
     for (int from : new int[] {280, 250, 270, 200, 210, 200}) {
       assertThat(world.ask(FIRST, Need.COUNTS, from, from + 9, from * 10L).hasEnded()).isTrue();
     }
-    assertThat(world.first().journal.reads() - reads).isEqualTo(100);
+    assertThat(world.first().journal.reads() - reads).isEqualTo(50);
   }
 
   @Test

@@ -19,6 +19,7 @@ import obligo.protocol.Frame;
 import obligo.protocol.FrameCodec;
 import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
+import obligo.state.MemoryScratch;
 import org.jspecify.annotations.Nullable;
 
 /** Settlers and the links to them, on which a test decides when each answer arrives. */
@@ -32,13 +33,24 @@ final class TestCluster implements Peers {
   private final Plan plan;
   private final long pastEpochs;
   private final SettlerLimits limits;
+  private final long diskBytes;
   private final FrameCodec writer;
   private final FrameCodec reader;
 
   TestCluster(Plan plan, List<TraceJournal> journals, long pastEpochs, long indexBytes) {
+    this(plan, journals, pastEpochs, SettlerLimits.USUAL.withIndexBytes(indexBytes), 0);
+  }
+
+  TestCluster(
+      Plan plan,
+      List<TraceJournal> journals,
+      long pastEpochs,
+      SettlerLimits limits,
+      long diskBytes) {
     this.plan = plan;
     this.pastEpochs = pastEpochs;
-    limits = SettlerLimits.USUAL.withIndexBytes(indexBytes);
+    this.limits = limits;
+    this.diskBytes = diskBytes;
     var layout = new Layout(Collections.nCopies(journals.size(), 0), 1);
     writer = new FrameCodec(layout);
     reader = new FrameCodec(layout);
@@ -107,7 +119,15 @@ final class TestCluster implements Peers {
     Node(int number, TraceJournal journal) {
       this.number = number;
       this.journal = journal;
-      settler = new Settler(number, journal, SECRET, pastEpochs, null, () -> limits);
+      settler =
+          new Settler(
+              number,
+              journal,
+              SECRET,
+              pastEpochs,
+              null,
+              () -> limits,
+              new MemoryScratch(diskBytes));
     }
 
     void learnRules() {
@@ -139,7 +159,15 @@ final class TestCluster implements Peers {
     void restart() {
       inFlight.clear();
       hasLearntRules = false;
-      settler = new Settler(number, journal, SECRET, pastEpochs, checkpoint, () -> limits);
+      settler =
+          new Settler(
+              number,
+              journal,
+              SECRET,
+              pastEpochs,
+              checkpoint,
+              () -> limits,
+              new MemoryScratch(diskBytes));
       open.forEach(asked -> asked.reply = asked.send());
     }
   }

@@ -21,6 +21,7 @@ final class Inbox implements Executor {
   private final AtomicLong packetBytes = new AtomicLong();
   private final AtomicBoolean wakeQueued = new AtomicBoolean();
   private volatile boolean closed;
+  private Runnable closing = () -> {};
 
   Inbox(long maxPacketBytes) {
     this.maxPacketBytes = maxPacketBytes;
@@ -64,8 +65,14 @@ final class Inbox implements Executor {
     }
   }
 
+  /** For the monitor's thread, on which the action runs too. */
+  void whenClosed(Runnable action) {
+    closing = action;
+  }
+
   void close() {
     closed = true;
     queue.clear();
+    closing.run();
   }
 }

@@ -17,6 +17,7 @@ import obligo.model.Batch;
 import obligo.model.Position;
 import obligo.model.SavedEpochs;
 import obligo.state.StateStore;
+import obligo.storage.state.FileScratch;
 import obligo.transport.Wire;
 import obligo.verdicts.pending.PendingInstances;
 import org.slf4j.Logger;
@@ -50,7 +51,9 @@ final class NodeMonitors {
   /** See {@link MonitorThread.Factory}. */
   Monitor start(long term, Inbox inbox, SavedEpochs journal) {
     boolean isReplicated = replica.group().seats().size() > 1;
-    var durability = Durability.usual(stores.apply(inbox), isReplicated);
+    FileScratch scratch = replica.openScratch();
+    inbox.whenClosed(scratch::close);
+    var durability = Durability.usual(stores.apply(inbox), scratch, isReplicated);
     var made =
         new NodeMonitor(
             replica.context(term, replica.cluster.rulebook()), journal, durability, wire);

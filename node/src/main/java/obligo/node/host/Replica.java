@@ -25,6 +25,7 @@ import obligo.storage.Group;
 import obligo.storage.KnownFields;
 import obligo.storage.ReplicaStatus;
 import obligo.storage.Store;
+import obligo.storage.state.FileScratch;
 import obligo.transport.Address;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,10 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica, S
   }
 
   abstract ReplicaStatus status();
+
+  final FileScratch openScratch() {
+    return store.openScratch(address.participant());
+  }
 
   /** If the gate holds its group up: who waits for whom, and what an operator can do. */
   abstract Optional<String> whyHalted();

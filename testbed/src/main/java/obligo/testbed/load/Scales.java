@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import obligo.backtest.VirtualCluster;
+import obligo.state.MemoryScratch;
 import obligo.state.MemoryStateStore;
 import obligo.verdicts.shelf.HeapShelfFiles;
 
@@ -134,6 +135,7 @@ public final class Scales {
     boolean outside =
         type.getPackageName().equals(VirtualCluster.class.getPackageName())
             || type == MemoryStateStore.class
+            || type == MemoryScratch.Saved.class
             || type == HeapShelfFiles.class;
     return new Shape(aligned(bytes), references, outside);
   }

@@ -23,6 +23,7 @@ import obligo.protocol.Answers;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Obligations;
 import obligo.protocol.Question;
+import obligo.state.Scratch;
 
 /**
  * Takes a number of events for each epoch, and times a settler's loops on random uuids. Every
@@ -119,7 +120,13 @@ public final class SettlerBenchmark {
     Node(long indexBytes) {
       settler =
           new Settler(
-              0, this, SECRET, 0, null, () -> SettlerLimits.USUAL.withIndexBytes(indexBytes));
+              0,
+              this,
+              SECRET,
+              0,
+              null,
+              () -> SettlerLimits.USUAL.withIndexBytes(indexBytes),
+              Scratch.NONE);
       settler.addPlan(PLAN);
     }
 

@@ -12,6 +12,8 @@ import obligo.engine.catchup.CatchUpLimits;
 import obligo.engine.durable.rows.Durability;
 import obligo.engine.session.SessionMeter;
 import obligo.formats.ByteReader;
+import obligo.state.MemoryScratch;
+import obligo.state.Scratch;
 import obligo.testbed.oracle.Dice;
 import obligo.transport.Address;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,7 @@ final class Network implements Conditions {
   private int prefixBits = Durability.USUAL_PREFIX_BITS;
   private int rowsOfAShare = Durability.USUAL_ROWS_OF_A_SHARE;
   private @Nullable CatchUpLimits catchUpLimits;
+  private int scratches;
 
   Network(Sites sites, Weather weather, Budget budget, Capacity capacity, Dice dice) {
     this.budget = budget;
@@ -223,6 +226,16 @@ final class Network implements Conditions {
   @Override
   public int rowsOfAShare() {
     return rowsOfAShare;
+  }
+
+  /** With tiny limits, every other monitor has a disk that is full, or soon will be. */
+  @Override
+  public Scratch scratchOf(int node) {
+    long[] rooms = {Long.MAX_VALUE, 0, Long.MAX_VALUE, 2_000};
+    return new MemoryScratch(
+        catchUpLimits().workAStep() == CatchUpLimits.TINY.workAStep()
+            ? rooms[scratches++ % rooms.length]
+            : Long.MAX_VALUE);
   }
 
   /** Random traces are small, so they would never reach the usual limits. */

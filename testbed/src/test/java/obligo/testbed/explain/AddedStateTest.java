@@ -23,6 +23,7 @@ import obligo.model.Batch;
 import obligo.model.EpochOffset;
 import obligo.model.Event;
 import obligo.model.Topology;
+import obligo.state.Scratch;
 import obligo.testbed.conformance.ClosedJournal;
 import org.junit.jupiter.api.Test;
 
@@ -47,7 +48,14 @@ class AddedStateTest {
     var limits =
         new SettlerLimits(usual.indexBytes(), usual.roomBytes(), 1, usual.matches(), usual.tests());
     var settler =
-        new Settler(0, new ClosedJournal(BATCHES, 0, Optional.empty()), 7, 0, null, () -> limits);
+        new Settler(
+            0,
+            new ClosedJournal(BATCHES, 0, Optional.empty()),
+            7,
+            0,
+            null,
+            () -> limits,
+            Scratch.NONE);
     settler.addStates(RULES.states(), START);
     settler.addPlan(PlanCache.compile(RULES));
     for (int steps = 0; steps < 100; steps++) {

@@ -31,6 +31,7 @@ import obligo.language.RuleSet;
 import obligo.model.Batch;
 import obligo.model.EpochOffset;
 import obligo.model.Verdict;
+import obligo.state.Scratch;
 import obligo.testbed.conformance.ClosedJournal;
 import obligo.testbed.oracle.Instance;
 import obligo.testbed.oracle.Knowledge;
@@ -208,7 +209,7 @@ class InstanceExplainerTest {
         return whole;
       }
       long first = mayPurge ? random.nextLong(whole.next() / 2 + 1) : 0;
-      var settler = new Settler(0, whole, SECRET, 0, null, () -> SettlerLimits.USUAL);
+      var settler = new Settler(0, whole, SECRET, 0, null, () -> SettlerLimits.USUAL, Scratch.NONE);
       settler.addPlan(PlanCache.compile(rules));
       byte[] checkpoint = settler.checkpoint(random.nextLong(first, whole.next() + 1));
       return new ClosedJournal(batches, first, Optional.of(checkpoint));

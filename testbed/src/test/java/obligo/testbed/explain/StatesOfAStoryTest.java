@@ -24,6 +24,7 @@ import obligo.model.Batch;
 import obligo.model.EpochOffset;
 import obligo.model.Event;
 import obligo.model.Topology;
+import obligo.state.Scratch;
 import obligo.testbed.conformance.ClosedJournal;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
@@ -140,7 +141,14 @@ class StatesOfAStoryTest {
 
   private static byte[] checkpoint(ClosedJournal journal, long keepFrom) {
     var settler =
-        new Settler(0, journal, 7, 0, journal.checkpoint().orElse(null), () -> SettlerLimits.USUAL);
+        new Settler(
+            0,
+            journal,
+            7,
+            0,
+            journal.checkpoint().orElse(null),
+            () -> SettlerLimits.USUAL,
+            Scratch.NONE);
     settler.addPlan(PlanCache.compile(RULES));
     return settler.checkpoint(keepFrom, 10);
   }

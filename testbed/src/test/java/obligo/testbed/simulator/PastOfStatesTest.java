@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import obligo.backtest.Budget;
-import obligo.golden.KnownBug;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.testbed.load.Scales;
@@ -116,7 +115,6 @@ class PastOfStatesTest {
   }
 
   @Test
-  @KnownBug(value = "P8", fails = "to be less than: 10000L")
   void aRuleThatAlwaysLooksBeyondThePastThatFitsDoesNotMultiplyTheWork() {
     var cluster = start("rule was on r: req at asker expect once[300,300] on(k == r.k) at busy");
 

@@ -27,11 +27,7 @@ import obligo.planner.QueryName;
 import obligo.protocol.KeyDigest;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Keeps the {@link EventTable} up to date with the journal, and with the rules that need it. It
- * also files the epochs of an owner's backlog, each of whose batches would have them all scanned
- * again.
- */
+/** Keeps the {@link EventTable} up to date with the journal, and with the rules that need it. */
 public final class EventFiler {
   /** A trigger is often in its own look-back. Until it is filed, the filter spares that a read. */
   private static final long MOST_LAG_EPOCHS = 30;
@@ -41,9 +37,6 @@ public final class EventFiler {
 
   private static final int ROWS_A_SWEEP = 512;
   private static final int SWEPT_FOR_A_ROW = 2;
-
-  /** To file an epoch costs about as much as so many scans of it. */
-  private static final int SCANS_A_FILING = 8;
 
   /** Events are filed by an index, and kept whole only for queries that test or report them. */
   private record Filing(QueryName index, boolean keepsEvents) {
@@ -64,17 +57,6 @@ public final class EventFiler {
   /** What a long look-back reads, and the last version of the rules with such a one. */
   private record Wanted(Filing filing, Index index, int version) {}
 
-  /** An index that no look-back wants, and that is filed only up to an epoch. */
-  private static final class Backlog {
-    final Wanted index;
-    long scannedEpochs;
-    long end;
-
-    Backlog(Wanted index) {
-      this.index = index;
-    }
-  }
-
   private final DurableContext context;
   private final EventTable table;
   private final JournalReader journal;
@@ -82,7 +64,6 @@ public final class EventFiler {
   private final Names<Filing> names;
   private final Map<Filing, FiledIndex> filed = new HashMap<>();
   private final Map<Filing, Wanted> wanted = new LinkedHashMap<>();
-  private final Map<Filing, Backlog> backlogs = new LinkedHashMap<>();
   private @Nullable BatchBytes codec;
   private long owedToTheSweep;
   private long endAtLastLook;
@@ -118,26 +99,8 @@ public final class EventFiler {
     return wanted.isEmpty() && filed.isEmpty();
   }
 
-  boolean isForALookBack(Query.Events query) {
-    return wanted.containsKey(Filing.of(query));
-  }
-
-  /** Notes that the journal is about to be scanned for a query, from one epoch up to another. */
-  void noteScan(Query.Events query, long from, long end) {
-    Backlog backlog =
-        backlogs.computeIfAbsent(
-            Filing.of(query), filing -> new Backlog(new Wanted(filing, query.index(), 0)));
-    backlog.scannedEpochs += end - from;
-    long unfiled = end - Math.max(backlog.end, context.journal().first());
-    if (backlog.scannedEpochs >= SCANS_A_FILING * unfiled) {
-      backlog.scannedEpochs = 0;
-      backlog.end = context.journal().next();
-      var _ = stateOf(backlog.index);
-    }
-  }
-
   @Nullable FiledIndex filed(Query.Events query) {
-    return filed.get(Filing.of(query));
+    return wanted.containsKey(Filing.of(query)) ? filed.get(Filing.of(query)) : null;
   }
 
   public static boolean readsEvents(Query.Events query) {
@@ -171,9 +134,6 @@ public final class EventFiler {
         work += file(indexes.subList(i, after), end, budget - work);
       }
     }
-    for (Backlog backlog : backlogs.values()) {
-      work += backlog.end == 0 ? 0 : file(List.of(backlog.index), backlog.end, budget - work);
-    }
     return work + sweep() + (indexes.isEmpty() ? sweepTheLastRows() : 0);
   }
 
@@ -194,7 +154,7 @@ public final class EventFiler {
   }
 
   /** A shorter window never has events filed. */
-  long longEpochs() {
+  private long longEpochs() {
     return 2 * context.durability().ageEpochs();
   }
 

@@ -30,16 +30,14 @@ import obligo.state.Row;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands before a node's settler, and answers the distant past of long look-backs and backlogs from
- * the store. The settler then takes the batch from there, so it need not read days of the journal.
- * The store is only an index of the journal: whatever it lacks, the settler still finds.
+ * Stands before a node's settler, and answers the distant past of long look-backs from the store.
+ * That has copies, so a successor need not read days of the journal. The settler takes the batch
+ * from there. The store is only an index of the journal: whatever it lacks, the settler still
+ * finds.
  */
 public final class EventHistory implements Answerer {
   /** Rows that the filter rules out cost about this much less than a read. */
   private static final int ROWS_A_UNIT = 16;
-
-  /** A backlog's batch that takes more has busy keys, which the settler answers bit by bit. */
-  private static final int MOST_WORK_FOR_A_BACKLOG = 1 << 16;
 
   /** An answer has about so many matches at most. */
   private static final int MOST_MATCHES = 1 << 14;
@@ -65,30 +63,10 @@ public final class EventHistory implements Answerer {
     followRules();
     long through = filer.isIdle() || Feed.isFeed(batch) ? -1 : reachFor(batch);
     if (through <= Math.max(answeredThrough, batch.firstEpoch() - 1)) {
-      passOn(batch, answeredThrough, reply);
+      settler.accept(batch, answeredThrough, reply);
     } else {
       searches.add(new Search(batch, answeredThrough, through, reply));
     }
-  }
-
-  private void passOn(Obligations batch, long answeredThrough, Reply reply) {
-    long first = Math.max(answeredThrough + 1, context.journal().first());
-    long end = Math.min(settler.firstIndexed(), context.journal().next());
-    if (Math.max(first, batch.firstEpoch()) < end && !Feed.isFeed(batch)) {
-      var noted = new BitSet();
-      for (int row = 0; row < batch.size(); row++) {
-        int question = batch.question(row);
-        long from = Math.max(first, batch.from(row));
-        long to = Math.min(end - 1, batch.to(row));
-        Query.Events query =
-            to - from < filer.longEpochs() || noted.get(question) ? null : queryOf(batch, question);
-        if (query != null) {
-          noted.set(question);
-          filer.noteScan(query, from, to + 1);
-        }
-      }
-    }
-    settler.accept(batch, answeredThrough, reply);
   }
 
   /** Does about so much work on filing, and as much on searching. True if any may be left. */
@@ -179,8 +157,6 @@ public final class EventHistory implements Answerer {
     /** Whether matches of this stretch have gone ahead. Only this search can then finish it. */
     private boolean hasSentAhead;
 
-    private long work;
-
     Search(Obligations batch, long answeredThrough, long through, Reply reply) {
       this.batch = batch;
       this.answeredThrough = answeredThrough;
@@ -210,11 +186,6 @@ public final class EventHistory implements Answerer {
                       to,
                       (event, epoch, position) -> add(query, event, epoch, position));
           workDone += cost;
-          work += cost;
-          if (work > MOST_WORK_FOR_A_BACKLOG && !hasSentAhead && !hasALookBack()) {
-            settler.accept(batch, answeredThrough, reply);
-            return true;
-          }
         }
         workDone += row % ROWS_A_UNIT == 0 ? 1 : 0;
         if (mustShorten()) {
@@ -244,7 +215,7 @@ public final class EventHistory implements Answerer {
         return false;
       }
       if (through < batch.lastEpoch()) {
-        passOn(batch, through, reply);
+        settler.accept(batch, through, reply);
       }
       return true;
     }
@@ -277,11 +248,6 @@ public final class EventHistory implements Answerer {
       row = 0;
       isSilenceDue = false;
       hasSentAhead = false;
-    }
-
-    private boolean hasALookBack() {
-      return searchedFrom.keySet().stream()
-          .anyMatch(question -> filer.isForALookBack(requireNonNull(queryOf(batch, question))));
     }
 
     /** Returns whether the row needs more. */

@@ -2,12 +2,14 @@ package obligo.engine.durable.rows;
 
 import obligo.engine.rules.RecentPast;
 import obligo.planner.RulePlan;
+import obligo.state.Scratch;
 import obligo.state.StateStore;
 
 /**
  * Where a node keeps its lasting instances, and from what age on. The age chooses the rules that
  * last, so all monitors of one store must be given the same.
  *
+ * @param scratch where its index of the past goes when the heap is full
  * @param isReplicated false if one disk holds the only copy. All journals then keep what it would
  *     take to make the store again
  * @param fewNodes each member of a group of at most so many keeps every obligation about it. This
@@ -20,6 +22,7 @@ import obligo.state.StateStore;
  */
 public record Durability(
     StateStore store,
+    Scratch scratch,
     boolean isReplicated,
     long ageEpochs,
     int fewNodes,
@@ -48,9 +51,10 @@ public record Durability(
   /** An instance that has come of age is usually saved and asked about well within so many. */
   private static final int EPOCHS_TO_ASK = 40;
 
-  public static Durability usual(StateStore store, boolean isReplicated) {
+  public static Durability usual(StateStore store, Scratch scratch, boolean isReplicated) {
     return new Durability(
         store,
+        scratch,
         isReplicated,
         USUAL_AGE_EPOCHS,
         USUAL_FEW_NODES,

@@ -1,0 +1,156 @@
+package obligo.engine.hub;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import obligo.engine.settler.Settler;
+import obligo.engine.settler.SettlerLimits;
+import obligo.language.Rules;
+import obligo.model.Batch;
+import obligo.model.Event;
+import obligo.model.Topology;
+import obligo.planner.Lookup;
+import obligo.planner.Plan;
+import obligo.state.MemoryScratch;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A settler's past is many times its heap. Each epoch holds ids of its own, and releases those of
+ * the epoch before. All answers are checked.
+ */
+class PastOnDiskTest {
+  private static final int HOLD = 0;
+  private static final int RELEASE = 1;
+  private static final int IDS = 20;
+  private static final int EPOCHS = 2_000;
+  private static final long SHARE = 300_000;
+  private static final String OF_KEYS = "once[0,250] release(id == h.id)";
+  private static final String OF_FIELDS = "once[0,250] release(id == h.id, note != \"né\")";
+  private static final String OF_A_STATE = "once[0,250] held(id == h.id)";
+
+  private final TraceJournal journal =
+      new TraceJournal(
+          LongStream.range(0, 3 * EPOCHS)
+              .mapToObj(
+                  epoch ->
+                      Batch.sealed(
+                          epoch,
+                          Stream.concat(events(HOLD, epoch), events(RELEASE, epoch - 1)).toList()))
+              .toList());
+
+  private final MemoryScratch disk = new MemoryScratch(Long.MAX_VALUE);
+  private final SettlerLimits limits =
+      new SettlerLimits(SHARE, 1 << 24, SHARE, 1 << 16, SettlerLimits.USUAL.tests());
+  private final Settler settler =
+      new Settler(0, journal, TestCluster.SECRET, 0, null, () -> limits, disk);
+
+  @ParameterizedTest
+  @ValueSource(strings = {OF_KEYS, OF_FIELDS, OF_A_STATE})
+  void aLookBackThatOutgrowsTheHeapReadsEachEpochOnce(String formula) {
+    Lookup lookup = learn(formula);
+
+    for (long epoch = 250; epoch < 700; epoch++) {
+      runUntil(epoch + 1);
+      ask(lookup, 2, epoch - 250, epoch);
+      assertThat(settler.indexBytes()).isLessThanOrEqualTo(SHARE);
+    }
+
+    assertThat(journal.reads()).isEqualTo(700);
+  }
+
+  /** Each batch asks about all the epochs since its own, while new ones keep coming. */
+  @ParameterizedTest
+  @ValueSource(strings = {OF_KEYS, OF_FIELDS, OF_A_STATE})
+  void aBacklogThatOutgrowsTheHeapIsScannedOnce(String formula) {
+    Lookup lookup = learn(formula);
+    runUntil(EPOCHS);
+
+    for (long epoch = 0; epoch < EPOCHS; epoch += 100) {
+      ask(lookup, 2, epoch, journal.next() - 1);
+      runUntil(journal.next() + 10);
+    }
+
+    assertThat(journal.reads()).isLessThanOrEqualTo(2 * journal.next());
+  }
+
+  /** There are over a hundred segments. */
+  @ParameterizedTest
+  @ValueSource(strings = {OF_KEYS, OF_A_STATE})
+  void aLongWindowDoesNotCostASearchOfEachSegment(String formula) {
+    Lookup lookup = learn(formula);
+    runUntil(EPOCHS);
+    ask(lookup, IDS * 10, 0, EPOCHS - 1);
+    long work = settler.workDone();
+
+    ask(lookup, IDS * 10, 0, EPOCHS - 1);
+
+    assertThat(settler.workDone() - work).isLessThan(IDS * 10 * 55);
+  }
+
+  @Test
+  void theDiskIsGivenBackOnceNobodyCanAsk() {
+    Lookup lookup = learn(OF_A_STATE);
+    runUntil(EPOCHS);
+    ask(lookup, 1, 0, EPOCHS - 1);
+    long most = disk.bytes();
+
+    runUntil(EPOCHS + 100);
+    long reads = journal.reads();
+    var _ = settler.checkpoint(EPOCHS);
+    assertThat(journal.reads()).isEqualTo(reads);
+    journal.releaseBefore(EPOCHS);
+    runUntil(EPOCHS + 120);
+
+    assertThat(disk.bytes()).isLessThan(most / 10);
+  }
+
+  private static Stream<Event> events(int type, long epoch) {
+    return LongStream.range(IDS * epoch, IDS * (epoch + 1)).mapToObj(id -> event(type, id));
+  }
+
+  private static Event event(int type, long id) {
+    return new Event(type, new long[] {id}, new String[] {"né".repeat((int) Math.abs(id % 7))});
+  }
+
+  private Lookup learn(String formula) {
+    Plan plan =
+        Plan.of(
+            Rules.compile(
+                """
+                event hold(id: int, note: text) event release(id: int, note: text)
+                state held(id) from hold to release
+                rule others on h: hold at n expect once[0,5] hold(id == h.id) at all
+                rule r on h: hold at n expect %s at all
+                """
+                    .formatted(formula),
+                new Topology(List.of("n"), Map.of())));
+    settler.addPlan(plan);
+    return plan.rule(1).lookups().getFirst();
+  }
+
+  private void runUntil(long epoch) {
+    while (settler.step(1_000) || journal.next() < epoch) {
+      if (journal.next() < epoch) {
+        journal.saveNext();
+      }
+    }
+  }
+
+  /** Asks about so many ids, which were held all over a window. */
+  private void ask(Lookup lookup, int ids, long from, long to) {
+    var batch = new CheckedBatch(new int[] {0}, List.of(journal), false);
+    for (int i = 0; i < ids; i++) {
+      long id = IDS * from + IDS * (to - from) * i / ids + 1;
+      batch.add(
+          lookup.query(), lookup.need(), id, lookup.arguments(event(HOLD, id), 0, to, 0), from, to);
+    }
+    settler.accept(batch.obligations, -1, new TestCluster.TestReply(batch::answered));
+    runUntil(journal.next());
+    assertThat(batch.hasEnded()).isTrue();
+  }
+}
