@@ -128,6 +128,14 @@ public final class Facts {
     slot(slot).event(new Occurrence(event, node, epoch, position));
   }
 
+  /**
+   * Up to this epoch, one match may stand for the total of several epochs. No {@link Residual} then
+   * divides a count there.
+   */
+  public void totalled(int slot, long through) {
+    slot(slot).setTotalledThrough(through);
+  }
+
   /** The events that have been reported for a slot of the formula, in all its steps. */
   public Stream<Occurrence> events(int slot) {
     return answering(slot).stream().flatMap(each -> slot(each).events(0, Epochs.FOREVER).stream());
@@ -160,6 +168,10 @@ public final class Facts {
   /** How many matches, changes and gaps are held. */
   public int size() {
     return Arrays.stream(slots, 0, size).mapToInt(SlotFacts::size).sum();
+  }
+
+  public int size(int slot) {
+    return slot(slot).size();
   }
 
   /** A running count of the work that does not follow from the number of facts. */

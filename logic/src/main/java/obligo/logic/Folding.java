@@ -6,6 +6,7 @@ import static obligo.logic.Formula.Constant.UNKNOWN;
 import static obligo.model.Epochs.FOREVER;
 import static obligo.model.Epochs.plus;
 
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import obligo.logic.Formula.And;
@@ -23,6 +24,7 @@ import obligo.logic.Formula.Sometime;
 import obligo.logic.Formula.Unless;
 import obligo.logic.Formula.Until;
 import obligo.model.Epochs;
+import obligo.model.Verdict;
 
 /**
  * Progresses a formula over many epochs at once, and returns what is left of it.
@@ -52,6 +54,9 @@ final class Folding {
     }
   }
 
+  /** Each epoch that is not proved is tried by itself, so a fold tries only so many more. */
+  private static final int LEAST_EPOCHS_TRIED = 4096;
+
   private final Facts facts;
   private final Valuation valuation;
   private final long instanceEpoch;
@@ -65,7 +70,8 @@ final class Folding {
 
   static Formula fold(Formula formula, long epoch, Facts facts) {
     Folding folding = new Folding(facts, epoch);
-    Formula residual = folding.normal.reduce(folding.residual(formula, epoch));
+    Formula residual =
+        folding.normal.reduce(Deadline.withoutImplied(folding.residual(formula, epoch)));
     return folding.normal.overflowed() ? Formulas.at(epoch, formula) : residual;
   }
 
@@ -79,7 +85,8 @@ final class Folding {
       case Count count -> restOf(count, epoch);
       case Sometime _, Until _, Unless _ -> restOf(Search.of(formula), epoch);
       case Since _ when epoch <= settled(formula) -> timeline(formula, epoch, epoch).at(epoch);
-      case Since _, Nodes _, Holds _, Some _, Constant _ -> term(formula, epoch);
+      case Some some -> restOf(some, epoch);
+      case Since _, Nodes _, Holds _, Constant _ -> term(formula, epoch);
     };
   }
 
@@ -90,14 +97,27 @@ final class Folding {
   /** The formula at an epoch as it stands, or its value there if that is proved. */
   private Formula term(Formula formula, long epoch) {
     Forecast forecast = new Evaluator().forecast(formula, epoch, facts);
-    if (!forecast.isProved()) {
-      return Formulas.at(epoch, formula);
-    }
-    return switch (forecast.verdict()) {
+    return forecast.isProved() ? constantOf(forecast.verdict()) : Formulas.at(epoch, formula);
+  }
+
+  private static Formula constantOf(Verdict verdict) {
+    return switch (verdict) {
       case MET -> TRUE;
       case BROKEN -> FALSE;
       case UNDECIDED -> UNKNOWN;
     };
+  }
+
+  /** It is cut at the first epoch that has a match, or may hide one, whose body is still open. */
+  private Formula restOf(Some some, long epoch) {
+    long from = epoch + some.from();
+    long to = plus(epoch, some.to());
+    Proved head = provedFrom(some.within(0, 0), from, Math.min(to, heard(some.slot())));
+    long cut = head.through + 1;
+    if (cut == from) {
+      return term(some, epoch);
+    }
+    return Formulas.or(head.atAny, cut > to ? FALSE : term(some.within(0, plus(to, -cut)), cut));
   }
 
   private Formula restOf(Count count, long epoch) {
@@ -105,7 +125,7 @@ final class Folding {
     long from = epoch + count.from();
     long to = plus(epoch, count.to());
     long cut = heard(count.slot()) + 1;
-    if (cut < from || cut > to) {
+    if (cut < from || cut > to || cut <= slot.totalledThrough()) {
       return term(count, epoch);
     }
     long missing = count.atLeast() - slot.rows().total(from, cut - 1);
@@ -119,9 +139,58 @@ final class Folding {
     long start = Math.min(epoch, from);
     long cut = Math.min(Math.max(cut(search), start), plus(to, 1));
     Formula tail =
-        cut > to ? FALSE : term(search.within(Math.max(0, from - cut), plus(to, -cut)), cut);
+        search.hold() == TRUE && !search.weak() && cut >= from && cut <= to
+            ? restOfSometime(search.goal(), cut, to)
+            : tailOf(search, from, to, cut);
     Timeline goals = since(from, timeline(search.goal(), from, cut - 1)).set(cut, tail);
     return holds(search, start, cut - 1).until(goals, normal).at(start);
+  }
+
+  private Formula tailOf(Search search, long from, long to, long cut) {
+    return cut > to ? FALSE : term(search.within(Math.max(0, from - cut), plus(to, -cut)), cut);
+  }
+
+  /**
+   * Goes on past the settled epochs, while the goal at each is proved or has only {@link Deadline}s
+   * left. So a long window inside another keeps no match for the sake of its length alone.
+   */
+  private Formula restOfSometime(Formula goal, long first, long to) {
+    long last =
+        SlotUse.of(goal, 0, 0).stream().mapToLong(use -> heard(use.slot())).reduce(to, Math::min);
+    Formula found = FALSE;
+    long cut = first;
+    var runs = new ArrayDeque<Run>();
+    new Evaluator()
+        .verdicts(
+            goal,
+            first,
+            Math.min(last, Epochs.MAX),
+            facts,
+            (from, through, verdict) -> runs.add(new Run(from, through, constantOf(verdict))));
+    for (int left = LEAST_EPOCHS_TRIED + facts.size(); cut <= last && left > 0; left--) {
+      Run run =
+          !runs.isEmpty() && runs.getFirst().from == cut
+              ? runs.remove()
+              : new Run(cut, cut, residual(goal, cut));
+      if (!hasOnlyDeadlines(run.value)) {
+        break;
+      }
+      found = Deadline.withoutImplied(Formulas.or(found, run.value));
+      cut = run.to + 1;
+    }
+    return Formulas.or(found, tailOf(new Search(TRUE, 0, 0, goal, false), cut, to, cut));
+  }
+
+  /** Epochs at which a formula has the same residual. */
+  private record Run(long from, long to, Formula value) {}
+
+  private boolean hasOnlyDeadlines(Formula residual) {
+    if (residual instanceof Or(var options)) {
+      return options.stream().allMatch(this::hasOnlyDeadlines);
+    }
+    Deadline deadline = Deadline.of(residual);
+    return residual instanceof Constant
+        || (deadline != null && deadline.epoch() == heard(deadline.slot()) + 1);
   }
 
   private long heard(int slot) {
@@ -156,15 +225,31 @@ final class Folding {
 
   /** Watermarks would not do: the newest match's step has always yet to be answered. */
   private long provedThrough(Some some) {
-    long[] through = {facts.earliest() - 1};
-    new Evaluator()
-        .verdicts(
-            some,
-            facts.earliest(),
-            heard(some.slot()),
-            facts,
-            (from, to, _) -> through[0] = from == through[0] + 1 ? to : through[0]);
-    return through[0];
+    return provedFrom(some, facts.earliest(), heard(some.slot())).through;
+  }
+
+  private Proved provedFrom(Formula formula, long first, long last) {
+    var proved = new Proved(first - 1);
+    new Evaluator().verdicts(formula, first, last, facts, proved);
+    return proved;
+  }
+
+  /** The unbroken run of epochs at which a formula is proved, and whether it holds at any. */
+  private static final class Proved implements Evaluator.RunSink {
+    long through;
+    Formula atAny = FALSE;
+
+    Proved(long before) {
+      through = before;
+    }
+
+    @Override
+    public void accept(long from, long to, Verdict verdict) {
+      if (from == through + 1) {
+        through = to;
+        atAny = Formulas.or(atAny, constantOf(verdict));
+      }
+    }
   }
 
   /** The residuals at settled epochs from first to last. At other epochs it means nothing. */

@@ -101,6 +101,10 @@ public sealed interface Formula {
     public List<Formula> operands() {
       return List.of(body);
     }
+
+    Some within(long newFrom, long newTo) {
+      return new Some(slot, newFrom, newTo, depth, positioned, body);
+    }
   }
 
   /** The operand at the epoch of the event that is bound at this depth. */

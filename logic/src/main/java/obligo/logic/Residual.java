@@ -1,6 +1,7 @@
 package obligo.logic;
 
 import java.util.Arrays;
+import java.util.List;
 import obligo.model.Epochs;
 
 /**
@@ -28,6 +29,28 @@ public record Residual(Formula formula, long epoch) {
       facts.answering(use.slot()).forEach(slot -> first[slot] = Math.min(first[slot], use.first()));
     }
     return first;
+  }
+
+  /**
+   * The matches of a slot that can no longer matter, though an earlier one still does: their only
+   * reader is an outermost {@code some} or {@code every}, and is done with them.
+   */
+  public List<Occurrence> spent(int slot, Facts facts) {
+    List<SlotUse> uses =
+        SlotUse.of(formula, epoch, epoch).stream().filter(use -> use.slot() == slot).toList();
+    if (uses.size() != 1
+        || !(uses.getFirst().reader() instanceof Formula.Some some)
+        || some.depth() != 1) {
+      return List.of();
+    }
+    var valuation = new Valuation(facts);
+    return facts
+        .events(uses.getFirst(), _ -> true)
+        .filter(
+            match ->
+                valuation.with(1, match).at(some.body(), match.epoch(), Assumptions.NONE)
+                    == Certainty.FALSE)
+        .toList();
   }
 
   /** Drops the facts that this no longer reads. */

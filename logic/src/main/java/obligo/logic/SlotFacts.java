@@ -36,6 +36,7 @@ final class SlotFacts {
 
   private @Nullable List<Stretch> relevant;
   private boolean ofState;
+  private long totalledThrough;
   private long heard;
   private long heardFromAll;
 
@@ -88,9 +89,18 @@ final class SlotFacts {
     events.clear();
     summaries.clear();
     ofState = false;
+    totalledThrough = -FOREVER;
     gaps.clear();
     gap(EVERY_NODE, earliest, -1);
     heard(-1);
+  }
+
+  void setTotalledThrough(long epoch) {
+    totalledThrough = epoch;
+  }
+
+  long totalledThrough() {
+    return totalledThrough;
   }
 
   void heard(long through) {

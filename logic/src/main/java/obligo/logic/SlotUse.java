@@ -15,9 +15,14 @@ import java.util.Map;
  * @param reader the part of the formula that does
  * @param first the first epoch that it reads, which may not exist
  * @param last the last one, or {@code FOREVER}
- * @param repeated whether the reader is judged at more than one epoch
+ * @param slide how far its window moves, from the first epoch at which it is judged to the last
  */
-public record SlotUse(Formula reader, int slot, long first, long last, boolean repeated) {
+public record SlotUse(Formula reader, int slot, long first, long last, long slide) {
+  /** Whether the reader is judged at more than one epoch. */
+  public boolean repeated() {
+    return slide > 0;
+  }
+
   /** All that a formula reads for the instances of the epochs from first to last. */
   public static List<SlotUse> of(Formula formula, long first, long last) {
     Survey survey = new Survey();
@@ -38,7 +43,7 @@ public record SlotUse(Formula reader, int slot, long first, long last, boolean r
         case Formula.Holds(_, var spans) ->
             spans.forEach(span -> add(formula, span.slot(), span, first, last));
         case Formula.Nodes nodes ->
-            uses.add(new SlotUse(formula, nodes.slot(), first, last, first < last));
+            uses.add(new SlotUse(formula, nodes.slot(), first, last, plus(last, -first)));
 
         case Formula.Constant _, Formula.Not _, Formula.And _, Formula.Or _ ->
             formula.operands().forEach(operand -> visit(operand, first, last));
@@ -69,7 +74,8 @@ public record SlotUse(Formula reader, int slot, long first, long last, boolean r
 
     private void add(Formula reader, int slot, Formula.Windowed window, long first, long last) {
       uses.add(
-          new SlotUse(reader, slot, first + window.from(), plus(last, window.to()), first < last));
+          new SlotUse(
+              reader, slot, first + window.from(), plus(last, window.to()), plus(last, -first)));
     }
   }
 }

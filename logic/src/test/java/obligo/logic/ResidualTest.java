@@ -58,6 +58,8 @@ class ResidualTest {
         throughout(0, FOREVER, or(not(seldom), sometime(-40, 0, often))),
         throughout(0, 1_000_000, sometime(0, 40, often)),
         Formulas.until(sometime(0, FOREVER, seldom), 0, FOREVER, eventuallyNever),
+        throughout(0, 1_000_000, or(not(often), sometime(0, 1_000_000, never))),
+        throughout(0, FOREVER, or(not(often), sometime(0, 1_000_000, seldom))),
         not(count(0, 0, 1_000_000, 1_000_000)),
         deep);
   }

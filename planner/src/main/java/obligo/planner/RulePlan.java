@@ -3,6 +3,7 @@ package obligo.planner;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import obligo.language.Formula.Atom;
 import obligo.language.Rule;
@@ -49,6 +50,29 @@ public record RulePlan(
     return steps.isEmpty() ? this : steps.extend(this, facts);
   }
 
+  /** How many lookups it has before any step is added. */
+  public int firstStep() {
+    return lookups.size() - steps.causes().size();
+  }
+
+  /** This plan as it was before any step was added. */
+  public RulePlan withoutSteps() {
+    return glossary == null || steps.causes().isEmpty()
+        ? this
+        : new RulePlan(
+            number,
+            source,
+            formula,
+            List.copyOf(lookups.subList(0, firstStep())),
+            glossary.with(Map.of()),
+            new Steps(steps.templates(), steps.binders(), steps.nodes(), List.of()));
+  }
+
+  /** The slot of the formula that a lookup answers for. That of a step is its template's. */
+  public int formulaSlotOf(Lookup lookup) {
+    return lookup.slot() < firstStep() ? lookup.slot() : steps.templateOf(lookup.name()).slot();
+  }
+
   /** The slot of one of the rule's atoms, or -1 if its formula turned out not to need it. */
   public int slotOf(Atom atom) {
     return slotNames().indexOf(Catalogue.nameOf(atom));
@@ -81,7 +105,7 @@ public record RulePlan(
 
   /** The names of the formula's slots. */
   List<QueryName> slotNames() {
-    Stream<Lookup> first = lookups.stream().limit(lookups.size() - steps.causes().size());
+    Stream<Lookup> first = lookups.stream().limit(firstStep());
     return Stream.concat(first, steps.templates().stream()).map(Lookup::name).toList();
   }
 }

@@ -50,6 +50,16 @@ public record Steps(
     return new Place.Named(Topology.nameAmong(nodes, node), List.of(node));
   }
 
+  /** It is an error if none has this name. */
+  public Lookup templateOf(QueryName name) {
+    for (Lookup template : templates) {
+      if (template.name().equals(name)) {
+        return template;
+      }
+    }
+    throw new IllegalArgumentException("no step is called " + name);
+  }
+
   RulePlan extend(RulePlan rule, Facts facts) {
     Glossary old = requireNonNull(rule.glossary());
     Map<Glossary.Step, Integer> slots = new HashMap<>(old.steps());

@@ -115,6 +115,16 @@ public record CatchUpLimits(
     return 90L * absentEpochs;
   }
 
+  /** So many facts of an instance are not worth adding up or folding. */
+  int fewFacts() {
+    return 8 * foldEvery;
+  }
+
+  /** One judgement should have no more steps, which take some tens of milliseconds. */
+  int mostSteps() {
+    return 128 * foldEvery;
+  }
+
   int reviewEveryMs() {
     return graceMs / 4;
   }

@@ -120,6 +120,7 @@ public final class EventOwner {
             peers,
             plans,
             pending,
+            durable,
             new SlowLanes(limits.workAStep(), failures),
             new InstanceRoom(limits.instanceBytes()),
             new KeyDigest(cache.digestSecret()),

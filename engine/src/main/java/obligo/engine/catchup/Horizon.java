@@ -1,12 +1,11 @@
 package obligo.engine.catchup;
 
-import obligo.logic.Formula;
 import obligo.model.Epochs;
-import obligo.planner.RulePlan;
 
 /**
- * How far an instance asks whose matches do not fit in the heap. It reads its windows a span of
- * epochs at a time, and is folded after each. The span follows the density of the matches.
+ * How far an instance asks whose matches are too many to hold or to judge at once. It reads its
+ * windows a span of epochs at a time, and is folded after each, so all that it keeps in between is
+ * its residual. The span follows the density of the matches.
  */
 final class Horizon {
   private static final int FIRST_SPAN = 64;
@@ -18,22 +17,14 @@ final class Horizon {
   /** No shorter one has let it get on. This only grows, so it reaches its last epoch in the end. */
   private long leastSpan = 1;
 
+  /** Whether a longer span from the same epoch has had too many matches. */
+  private boolean wasNarrowed;
+
   private long movedAtMs;
 
   Horizon(long firstEpoch, long nowMs) {
     from = firstEpoch;
     movedAtMs = nowMs;
-  }
-
-  /** Steps are not folded in the heap, and an aggregate is folded only with its whole window. */
-  static boolean suits(RulePlan rule) {
-    return rule.steps().isEmpty() && !hasALongAggregate(rule.formula());
-  }
-
-  private static boolean hasALongAggregate(Formula formula) {
-    return formula instanceof Formula.Holds(_, var spans)
-        ? spans.stream().anyMatch(each -> each.to() - each.from() >= FIRST_SPAN)
-        : formula.operands().stream().anyMatch(Horizon::hasALongAggregate);
   }
 
   long lastEpoch() {
@@ -48,22 +39,36 @@ final class Horizon {
   void advance(double part, long nowMs) {
     from += span;
     span = Math.max(leastSpan, part > 1 ? span / 2 : part < 0.5 ? 2 * span : span);
+    wasNarrowed = false;
     movedAtMs = nowMs;
   }
 
-  /** For a span that could not be folded, or that some node does not answer for. */
+  /** For a span that could not be folded. */
   void widen(long nowMs) {
-    span = span > Epochs.MAX / LEAP ? Epochs.FOREVER : LEAP * span;
+    leap(nowMs);
     leastSpan = span;
+  }
+
+  /** For a span that some node does not answer for. False if a longer one would not fit. */
+  boolean lookFurther(long nowMs) {
+    if (!wasNarrowed) {
+      leap(nowMs);
+    }
+    return !wasNarrowed;
+  }
+
+  private void leap(long nowMs) {
+    span = span > Epochs.MAX / LEAP ? Epochs.FOREVER : LEAP * span;
     movedAtMs = nowMs;
   }
 
   /** For a span that has too many matches. False if it is as short as it can be. */
   boolean narrow(long nowMs) {
+    wasNarrowed = true;
     if (span == leastSpan) {
       return false;
     }
-    span = Math.max(leastSpan, span / LEAP);
+    span = Math.max(leastSpan, Math.min(span, Epochs.MAX) / LEAP);
     movedAtMs = nowMs;
     return true;
   }

@@ -23,10 +23,8 @@ final class InstanceRows {
   /** Its rule's plan, with the lookups of its own later steps. */
   RulePlan[] rule = new RulePlan[FIRST_CAPACITY];
 
-  /** Where its {@link Readings} begin, and how many it has: one for each lookup that was made. */
+  /** Where the {@link Readings} of its rule's own lookups begin. */
   int[] firstReading = new int[FIRST_CAPACITY];
-
-  int[] readings = new int[FIRST_CAPACITY];
 
   /** How often it has been judged. An alarm that was set before the last time is stale. */
   int[] judged = new int[FIRST_CAPACITY];
@@ -80,7 +78,6 @@ final class InstanceRows {
     trigger = Arrays.copyOf(trigger, capacity);
     rule = Arrays.copyOf(rule, capacity);
     firstReading = Arrays.copyOf(firstReading, capacity);
-    readings = Arrays.copyOf(readings, capacity);
     judged = Arrays.copyOf(judged, capacity);
   }
 }

@@ -1,5 +1,9 @@
 package obligo.engine.catchup;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntPriorityQueue;
 import java.util.BitSet;
 import java.util.List;
@@ -9,6 +13,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.engine.late.Relocation;
+import obligo.engine.owner.AskedBatch;
 import obligo.engine.owner.Awaited;
 import obligo.engine.owner.Handover;
 import obligo.engine.owner.InstanceHolder;
@@ -16,6 +21,7 @@ import obligo.engine.owner.InstanceRoom;
 import obligo.engine.owner.InstanceState;
 import obligo.engine.owner.InstanceVisitor;
 import obligo.engine.owner.OpenInstance;
+import obligo.engine.owner.RunningTotals;
 import obligo.engine.owner.SlowLanes;
 import obligo.engine.owner.Waits;
 import obligo.engine.rules.Plans;
@@ -41,6 +47,9 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
   /** Reading so many facts counts as one unit of work. */
   private static final int FACTS_A_UNIT = 16;
 
+  /** A step takes as much heap as so many matches. */
+  private static final int FACTS_A_STEP = 12;
+
   private final OwnerContext owner;
   private final int version;
   private final Plan plan;
@@ -57,8 +66,14 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
   /** The instances that a settler has declined. They ask only in patient batches. */
   private final BitSet patient = new BitSet(0);
 
-  /** Present if it has one instance, whose matches would not fit in the heap. */
-  private @Nullable Horizon horizon;
+  /** The instances that have asked again, so that their late events can be moved. */
+  private final BitSet askedInFull = new BitSet(0);
+
+  /** Of the instances whose matches are too many to hold or to judge at once. */
+  private final Int2ObjectMap<Horizon> horizons = new Int2ObjectOpenHashMap<>(0);
+
+  /** Of the instances that have had many facts, how many more call for a fold. */
+  private final Int2IntMap factsToFoldAt = new Int2IntOpenHashMap(0);
 
   private final long startedMs;
   private long firstEpoch = Epochs.FOREVER;
@@ -124,41 +139,74 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
     RulePlan rule = plan.rule(instance.rule());
     Optional<RulePlan> remainder =
         owner.plans().inherited().remainderOf(instance.epoch(), instance.index(), rule);
-    wake(rows.add(instance, remainder.orElse(rule)));
+    int row = rows.add(instance, remainder.orElse(rule));
+    lookups.add(row);
+    wake(row);
   }
 
   /** Adds its only instance, which is to read its windows a span at a time. */
   void addOversized(OpenInstance instance) {
     add(instance);
-    patient.set(0);
-    horizon = new Horizon(lookups.firstRead(0), startedMs);
+    var _ = narrow(0);
   }
 
   boolean hasHorizon() {
-    return horizon != null;
+    return !horizons.isEmpty();
   }
 
-  /** Asks about fewer epochs at a time, if it can. */
-  void narrow() {
-    if (horizon != null && horizon.narrow(owner.clock().getAsLong())) {
-      askAgain(0);
+  /** Has its only instance ask about fewer epochs at a time. False if it has others. */
+  boolean narrow() {
+    if (size() == 1
+        && open == 1
+        && (hasHorizon() || lookups.matchesOf(0) >= AskedBatch.MOST_COUNTED)) {
+      var _ = narrow(0);
     }
+    return size() == 1;
+  }
+
+  private boolean narrow(int row) {
+    Horizon horizon = horizons.get(row);
+    if (horizon == null) {
+      horizons.put(row, new Horizon(lookups.firstLooseEpoch(row), owner.clock().getAsLong()));
+      patient.set(row);
+      lookups.forgetAnswers(row);
+    } else if (horizon.narrow(owner.clock().getAsLong())) {
+      lookups.forgetLooseAnswers(row);
+    } else {
+      return false;
+    }
+    wake(row);
+    return true;
   }
 
   /** Looks further if an old span has taken since then, as other nodes may decide the instance. */
   void widenIfStuck(long overdueBefore, long sinceMs) {
-    if (horizon != null
-        && open > 0
-        && horizon.lastEpoch() < overdueBefore
-        && horizon.movedAtMs() <= sinceMs) {
-      horizon.widen(owner.clock().getAsLong());
-      askAgain(0);
+    for (var each : horizons.int2ObjectEntrySet()) {
+      int row = each.getIntKey();
+      Horizon horizon = each.getValue();
+      if (limitOf(row).ofSteps() < overdueBefore
+          && horizon.movedAtMs() <= sinceMs
+          && isAsleep(row)
+          && lookups.isCutShort(row, limitOf(row))
+          && horizon.lookFurther(owner.clock().getAsLong())) {
+        lookups.forgetLooseAnswers(row);
+        wake(row);
+      }
     }
   }
 
-  private void askAgain(int row) {
-    lookups.forgetAnswers(row);
-    wake(row);
+  /** So many facts are not worth adding up or folding. */
+  int fewFacts() {
+    return owner.limits().fewFacts();
+  }
+
+  /** An obligation with fewer matches keeps them apart. */
+  int leastMatchesOfATotal() {
+    return Relocation.factsKeptApart(owner.pending());
+  }
+
+  @Nullable RunningTotals totalsOf(int row, int slot) {
+    return lookups.totalsOf(row, slot);
   }
 
   Question questionOf(Lookup lookup) {
@@ -217,7 +265,8 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
   void askPatiently(int row) {
     if (rows.isOpen(row) && !patient.get(row)) {
       patient.set(row);
-      askAgain(row);
+      lookups.forgetAnswers(row);
+      wake(row);
     }
   }
 
@@ -369,7 +418,7 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
 
   /** A sleeper has asked all that it can, so this asks nothing. */
   private boolean isProved(int row) {
-    var _ = lookups.gatherFacts(row, Epochs.FOREVER, new Routes(this, owner));
+    var _ = lookups.gatherFacts(row, JobLookups.Limit.NONE, new Routes(this, owner));
     Forecast forecast = owner.evaluator().forecast(lookups.formulaOf(row), rows.anchor[row], facts);
     return forecast.isProved() && !relocationOf(row, forecast).mayHelp();
   }
@@ -379,7 +428,8 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
     RulePlan rule = rows.rule[row];
     if (!forecast.isProved()
         || !owner.pending().doubts().hasAny()
-        || horizon != null
+        || horizons.containsKey(row)
+        || (askedInFull.get(row) && lookups.hasTotals(row))
         || lookups.formulaOf(row) != plan.rule(rule.number()).formula()) {
       return Relocation.none();
     }
@@ -400,17 +450,21 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
       decide(row, Verdict.UNDECIDED, Abandonments.REASON);
       return;
     }
-    long lastChance = owner.plans().lastChance(version, number);
-    long lastAsked = horizon == null ? lastChance : Math.min(lastChance, horizon.lastEpoch());
+    if (lookups.mostBinders(row) > owner.limits().mostSteps() && narrow(row)) {
+      return;
+    }
+    JobLookups.Limit limit = limitOf(row);
     rows.judged[row]++;
     RulePlan rule =
-        lookups.gatherFacts(row, lastAsked, patient.get(row) ? routes.patient(number) : routes);
+        lookups.gatherFacts(row, limit, patient.get(row) ? routes.patient(number) : routes);
     long epoch = rows.anchor[row];
     Forecast forecast = owner.evaluator().forecast(lookups.formulaOf(row), epoch, facts);
     Relocation late = relocationOf(row, forecast);
-    if (late.needsCounts()) {
-      rows.rule[row] = rule.counting();
-      askAgain(row);
+    if (late.needsCounts() || (late.mayHelp() && lookups.hasTotals(row))) {
+      rows.rule[row] = late.needsCounts() ? rule.counting() : rule;
+      askedInFull.set(row);
+      lookups.forgetAnswers(row);
+      wake(row);
       return;
     }
     boolean isMoved = late.applyTo(facts);
@@ -428,59 +482,101 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
               ? ""
               : plan.reason(rule, lookups.formulaOf(row), epoch, facts, verdict),
           isMoved ? late.basis() : basisOf(row));
-    } else if (!setAlarms(row, forecast.due(), lastAsked)) {
-      if (horizon != null && lastAsked < lastChance) {
-        moveOn(row, horizon);
-        return;
-      } else if (lastChance == Epochs.FOREVER) {
-        throw new IllegalStateException(
-            "All is answered for an instance of "
-                + rule.source().name()
-                + ", yet it has no verdict");
-      }
-      decide(row, Verdict.UNDECIDED, Plans.RULE_ENDED);
-    } else if (rows.judged[row] % owner.limits().foldEvery() == 0
-        && rule.steps().isEmpty()
-        && !isMoved
-        && Relocation.allowsFolding(owner.pending(), facts)
-        && lookups.fold(row)) {
-      wake(row);
+    } else {
+      keepOpen(row, setAlarms(row, forecast.due(), limit), limit, !isMoved);
     }
   }
 
+  private JobLookups.Limit limitOf(int row) {
+    Horizon horizon = horizons.get(row);
+    long lastChance = owner.plans().lastChance(version, rows.rule[row].number());
+    long last = horizon == null ? Epochs.FOREVER : horizon.lastEpoch();
+    long lag = horizon == null ? 0 : JobLookups.lagOf(rows.rule[row]);
+    return new JobLookups.Limit(lastChance, last, Epochs.plus(last, lag));
+  }
+
+  /** For an instance that has just been judged in vain. */
+  private void keepOpen(int row, boolean awaitsAnswers, JobLookups.Limit limit, boolean mayFold) {
+    Horizon horizon = horizons.get(row);
+    if (horizon != null && lookups.isCutShort(row, limit)) {
+      if (!lookups.awaitsLooseAnswers(row)) {
+        moveOn(row, horizon);
+      }
+    } else if (awaitsAnswers) {
+      if (mayFold && Relocation.allowsFolding(owner.pending(), facts)) {
+        foldIfDue(row);
+      }
+    } else if (limit.lastChance() == Epochs.FOREVER) {
+      throw new IllegalStateException(
+          "All is answered for an instance of "
+              + rows.rule[row].source().name()
+              + ", yet it has no verdict");
+    } else {
+      decide(row, Verdict.UNDECIDED, Plans.RULE_ENDED);
+    }
+  }
+
+  private void foldIfDue(int row) {
+    int size = facts.size();
+    boolean isLarge = size >= Math.max(fewFacts(), factsToFoldAt.get(row));
+    // Late events are told from a step's matches only while it has them all.
+    boolean isOld =
+        rows.judged[row] % owner.limits().foldEvery() == 0 && rows.rule[row].steps().isEmpty();
+    if (isLarge || isOld) {
+      boolean isFolded = lookups.fold(row);
+      if (isLarge) {
+        factsToFoldAt.put(row, isFolded ? 3 * facts.size() : size + size / 2);
+      }
+      if (isFolded) {
+        wake(row);
+      }
+    }
+  }
+
+  /** For an instance whose own lookups have been answered up to its horizon. */
   private void moveOn(int row, Horizon reached) {
-    int before = facts.size();
-    double part = owner.room().partOfASpan(before);
+    int steps = rows.rule[row].steps().causes().size();
+    double part =
+        Math.max(
+            owner.room().partOfASpan(lookups.looseFacts(row) + FACTS_A_STEP * steps),
+            3.0 * lookups.mostBinders(row) / owner.limits().mostSteps());
     if (lookups.fold(row) || part < 0.5) {
       reached.advance(part, owner.clock().getAsLong());
+    } else if (lookups.awaitsAStep(row)) {
+      return;
     } else {
       reached.widen(owner.clock().getAsLong());
     }
-    askAgain(row);
+    lookups.forgetLooseAnswers(row);
+    wake(row);
   }
 
   /** Has the instance woken by any silence that could decide it. False if it awaits no answer. */
-  private boolean setAlarms(int row, long due, long lastChance) {
+  private boolean setAlarms(int row, long due, JobLookups.Limit limit) {
     RulePlan rule = rows.rule[row];
     long[] epochs =
         lookups.isAnyNodePast(row, due)
             ? owner.evaluator().wakeEpochs(lookups.formulaOf(row), rows.anchor[row], facts)
             : new long[] {due};
     boolean waits = false;
-    for (int slot = 0; slot < rows.readings[row]; slot++) {
-      JobBatch batch = lookups.awaited(row, slot);
-      if (batch == null) {
+    JobBatch lastBatch = null;
+    long lastTo = -1;
+    for (Lookup lookup : rule.lookups()) {
+      JobBatch batch = lookups.awaited(row, lookup.slot());
+      long to = batch == null ? -1 : lookups.lastAsked(row, lookup, limit);
+      if (batch == null || (batch.equals(lastBatch) && to == lastTo)) {
         continue;
       }
       waits = true;
-      long to = Math.min(lookups.lastRead(row, rule.lookups().get(slot)), lastChance);
+      lastBatch = batch;
+      lastTo = to;
       for (long epoch : epochs) {
         if (epoch <= to && epoch < Epochs.FOREVER && epoch > batch.asked.coverage().least()) {
           batch.setAlarm(epoch, alarmOf(row));
         }
       }
-      // No forecast foresees a close, or the end of a rule.
-      if (to == Epochs.FOREVER || lastChance < Epochs.FOREVER) {
+      // No forecast foresees a close, the end of a rule, or a horizon.
+      if (to == Epochs.FOREVER || !limit.equals(JobLookups.Limit.NONE)) {
         batch.setAlarm(to, alarmOf(row));
       }
     }
@@ -493,7 +589,8 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
 
   private Doubts.Basis basisOf(int row) {
     // Only its facts tell which keys its steps have.
-    boolean hasAllFacts = !rows.rule[row].steps().isEmpty() && !lookups.isFolded(row);
+    boolean hasAllFacts =
+        !rows.rule[row].steps().isEmpty() && !lookups.isFolded(row) && !lookups.hasTotals(row);
     int delay = (int) (rows.epoch[row] - rows.anchor[row]);
     return new Doubts.Basis(delay, hasAllFacts ? facts::hasRowIn : _ -> true);
   }
@@ -511,6 +608,8 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
   private void leave(int row, InstanceState next) {
     rows.leave(row, next);
     patient.clear(row);
+    horizons.remove(row);
+    factsToFoldAt.remove(row);
     woken.clear(row);
     open--;
     lookups.release(row);

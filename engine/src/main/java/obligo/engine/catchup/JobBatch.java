@@ -2,11 +2,13 @@ package obligo.engine.catchup;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import obligo.engine.owner.AskedBatch;
 import obligo.engine.owner.KeptMatches;
+import obligo.engine.owner.RunningTotals;
 import obligo.engine.owner.SharedRows;
 import obligo.planner.Lookup;
 import obligo.planner.Values;
@@ -36,6 +38,8 @@ final class JobBatch implements Peers.Listener {
 
   private final IntArrayList earlierReader = new IntArrayList();
   private final IntArrayList readers = new IntArrayList();
+  private final IntArrayList slotsOfReaders = new IntArrayList();
+  private final BitSet withTotals = new BitSet(0);
   private @Nullable SharedRows unsent;
   private Peers.Inquiry inquiry = () -> {};
   private int openReaders;
@@ -70,12 +74,17 @@ final class JobBatch implements Peers.Listener {
     }
     earlierReader.add(newestReader.set(row, readers.size()));
     readers.add(instance);
+    slotsOfReaders.add(lookup.slot());
     openReaders++;
     return row;
   }
 
   long bytes() {
     return asked.bytes() + kept.bytes();
+  }
+
+  boolean hasTotals(int row) {
+    return withTotals.get(row);
   }
 
   void send(Peers peers) {
@@ -102,6 +111,9 @@ final class JobBatch implements Peers.Listener {
     Coverage before = asked.coverage();
     long bytes = kept.bytes();
     asked.answered(answers);
+    if (kept.areWorthAddingUp(job.fewFacts())) {
+      kept.addUp(List.of(asked), (_, row) -> totalsOf(row));
+    }
     job.grow(kept.bytes() - bytes);
     var touched = new BitSet();
     for (int i = 0; i < answers.matches().size(); i++) {
@@ -122,6 +134,20 @@ final class JobBatch implements Peers.Listener {
       forEachReader(row, job::wake);
     }
     alarms.ring(before, answers.coverage(), job::ring);
+  }
+
+  /** Null if some reader of a row needs its matches one by one. */
+  private @Nullable RunningTotals totalsOf(int row) {
+    int least = withTotals.get(row) ? 0 : job.leastMatchesOfATotal();
+    if (asked.matchesOf(row, least) < least) {
+      return null;
+    }
+    RunningTotals totals =
+        RunningTotals.ofAll(
+            IntStream.iterate(newestReader.getInt(row), at -> at != NONE, earlierReader::getInt),
+            at -> job.totalsOf(readers.getInt(at), slotsOfReaders.getInt(at)));
+    withTotals.set(row, totals != null);
+    return totals;
   }
 
   private void forEachReader(int row, IntConsumer action) {

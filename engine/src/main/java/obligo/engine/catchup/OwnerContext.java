@@ -1,6 +1,7 @@
 package obligo.engine.catchup;
 
 import java.util.function.LongSupplier;
+import obligo.engine.owner.Handover;
 import obligo.engine.owner.InstanceRoom;
 import obligo.engine.owner.SlowLanes;
 import obligo.engine.rules.Plans;
@@ -24,6 +25,7 @@ record OwnerContext(
     Peers peers,
     Plans plans,
     PendingInstances pending,
+    Handover durable,
     SlowLanes lanes,
     InstanceRoom room,
     KeyDigest key,

@@ -26,7 +26,6 @@ import obligo.engine.owner.Waits;
 import obligo.engine.rules.Plans;
 import obligo.logic.Facts;
 import obligo.model.Epochs;
-import obligo.planner.Plan;
 import obligo.planner.RulePlan;
 import obligo.protocol.Peers;
 import obligo.verdicts.pending.PendingInstances;
@@ -100,7 +99,7 @@ final class Paths {
             room,
             owner.facts(),
             owner.evaluator());
-    live = new LivePath(shared, new FromLive(), limits.foldEvery());
+    live = new LivePath(shared, new FromLive(), limits.foldEvery(), limits.fewFacts());
     overflows = new Overflows(owner, this::holders);
     versionSeen = plans.rulebook().version();
   }
@@ -232,15 +231,11 @@ final class Paths {
 
   /** Has the instances with many matches read them a few at a time. */
   private void breakUp(InstanceHolder oversized) {
-    if (oversized instanceof Job job && job.hasHorizon()) {
-      job.narrow();
+    if (oversized instanceof Job job && job.narrow()) {
       return;
     }
-    Plan plan = plans.version(oversized.version());
     var dense = new BitSet();
-    oversized.forEachOpen(
-        (rule, matches) ->
-            dense.set(rule, matches >= AskedBatch.MOST_COUNTED && Horizon.suits(plan.rule(rule))));
+    oversized.forEachOpen((rule, matches) -> dense.set(rule, matches >= AskedBatch.MOST_COUNTED));
     if (!dense.isEmpty()) {
       List<OpenInstance> all = new ArrayList<>();
       oversized.evict(InstanceState.IN_A_JOB, all::add);

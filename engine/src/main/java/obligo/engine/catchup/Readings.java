@@ -4,10 +4,14 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** For each lookup of each instance of a job, the obligation whose answers it reads. */
+/** For each of some lookups, the obligation whose answers it reads. */
 final class Readings {
+  /** In place of the row of a lookup that has yet to be asked. */
+  private static final int UNASKED = -1;
+
   private final List<@Nullable JobBatch> batches = new ArrayList<>();
   private final IntArrayList rows = new IntArrayList();
 
@@ -15,13 +19,26 @@ final class Readings {
     return rows.size();
   }
 
-  long bytes() {
-    return batches.stream().filter(Objects::nonNull).distinct().mapToLong(JobBatch::bytes).sum();
+  Stream<JobBatch> batches() {
+    return batches.stream().filter(Objects::nonNull);
   }
 
-  void add(@Nullable JobBatch batch, int row) {
-    batches.add(batch);
-    rows.add(row);
+  /** Makes room for so many more lookups, and says where they begin. */
+  int reserve(int count) {
+    for (int i = 0; i < count; i++) {
+      batches.add(null);
+      rows.add(UNASKED);
+    }
+    return size() - count;
+  }
+
+  void set(int reading, @Nullable JobBatch batch, int row) {
+    batches.set(reading, batch);
+    rows.set(reading, row);
+  }
+
+  boolean isAsked(int reading) {
+    return rows.getInt(reading) != UNASKED;
   }
 
   /** Null if there was nothing to ask. */
@@ -33,23 +50,12 @@ final class Readings {
     return rows.getInt(reading);
   }
 
-  /** Gives up some readings, so that their batches can be cancelled and forgotten. */
-  void release(int first, int count) {
-    for (int reading = first; reading < first + count; reading++) {
-      JobBatch batch = batches.set(reading, null);
-      if (batch != null) {
-        batch.release();
-      }
+  /** Gives up a reading, so that its batch can be cancelled and forgotten. */
+  void release(int reading) {
+    JobBatch batch = batches.get(reading);
+    set(reading, null, UNASKED);
+    if (batch != null) {
+      batch.release();
     }
-  }
-
-  /** Copies some readings to the end, so that more can follow them, and says where they begin. */
-  int moveToEnd(int first, int count) {
-    if (first + count != size()) {
-      for (int reading = first; reading < first + count; reading++) {
-        add(batch(reading), row(reading));
-      }
-    }
-    return size() - count;
   }
 }

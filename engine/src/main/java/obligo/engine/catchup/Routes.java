@@ -58,10 +58,10 @@ final class Routes {
   }
 
   private void send(JobBatch batch) {
-    if (job.firstEpoch() < owner.pending().next() - FRESH_EPOCHS) {
+    if (isPatient || job.firstEpoch() < owner.pending().next() - FRESH_EPOCHS) {
       batch.asked.obligations().setOverdue();
     }
-    if (job.hasHorizon()) {
+    if (isPatient && job.hasHorizon()) {
       batch.asked.obligations().setUrgent(); // It takes a round trip for each span.
     }
     batch.send(owner.peers());

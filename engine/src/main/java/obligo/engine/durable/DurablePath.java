@@ -21,6 +21,7 @@ import obligo.engine.late.LateMatches;
 import obligo.engine.owner.Handover;
 import obligo.engine.owner.Waits;
 import obligo.engine.settler.Settler;
+import obligo.logic.Residual;
 import obligo.model.BadInput;
 import obligo.model.Epochs;
 import obligo.planner.RulePlan;
@@ -186,6 +187,16 @@ public final class DurablePath implements Handover {
   @Override
   public void noteParked(long firstEpoch, boolean areKept) {
     intake.noteParked(firstEpoch, areKept);
+  }
+
+  @Override
+  public void noteResidual(InstanceId id, Residual rest) {
+    owner.residualsInTheHeap().put(id, rest);
+  }
+
+  @Override
+  public void forgetResidual(InstanceId id) {
+    owner.residualsInTheHeap().remove(id);
   }
 
   @Override

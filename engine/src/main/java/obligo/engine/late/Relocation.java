@@ -135,6 +135,11 @@ public final class Relocation {
     return !pending.doubts().hasAny() || facts.size() >= FEW_FACTS;
   }
 
+  /** Nor can a match be taken out of a total, so where events come late so many stay apart. */
+  public static int factsKeptApart(PendingInstances pending) {
+    return pending.doubts().hasAny() ? MOST_FACTS : 0;
+  }
+
   public static Relocation none() {
     return NONE;
   }

@@ -23,6 +23,7 @@ final class Inbox {
 
   private final LiveContext context;
   private final CatchUp catchUp;
+  private final int fewMatches;
   private final List<SlabBatch> ringing = new ArrayList<>();
   private final int[] found = new int[Prefetch.BUNCH];
 
@@ -35,7 +36,8 @@ final class Inbox {
   /** Whether the last match woke all its readers for the evaluator, so the next need not. */
   private boolean areAllWoken;
 
-  Inbox(LiveContext context, CatchUp catchUp) {
+  Inbox(LiveContext context, CatchUp catchUp, int fewMatches) {
+    this.fewMatches = fewMatches;
     this.context = context;
     this.catchUp = catchUp;
   }
@@ -198,6 +200,7 @@ final class Inbox {
   private void keep(SlabBatch batch, int at) {
     long before = batch.slab.kept.bytes();
     batch.keep(matches, at);
+    batch.slab.addUpIfDense(fewMatches);
     context.room().grow(batch.slab.kept.bytes() - before);
   }
 }

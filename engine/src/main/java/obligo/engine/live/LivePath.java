@@ -44,12 +44,15 @@ public final class LivePath {
   /** By version, the rules that a later one ends or abandons. */
   private final Int2ObjectMap<BitSet> ending = new Int2ObjectOpenHashMap<>(1);
 
-  /** An instance goes to catch-up once it has been evaluated so many times in vain. */
-  public LivePath(LiveContext context, CatchUp catchUp, int mostEvaluations) {
+  /**
+   * @param mostEvaluations an instance goes to catch-up once it has been evaluated so often in vain
+   * @param fewMatches so many are not worth adding up
+   */
+  public LivePath(LiveContext context, CatchUp catchUp, int mostEvaluations, int fewMatches) {
     this.context = context;
     this.catchUp = catchUp;
 
-    inbox = new Inbox(context, catchUp);
+    inbox = new Inbox(context, catchUp, fewMatches);
     opener = new SlabOpener(context, inbox);
     judge = new SlabJudge(context, catchUp, mostEvaluations);
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import obligo.engine.owner.Awaited;
 import obligo.engine.owner.InstanceHolder;
 import obligo.engine.owner.InstanceRoom;
@@ -14,6 +15,7 @@ import obligo.engine.owner.InstanceState;
 import obligo.engine.owner.InstanceVisitor;
 import obligo.engine.owner.KeptMatches;
 import obligo.engine.owner.OpenInstance;
+import obligo.engine.owner.RunningTotals;
 import obligo.engine.owner.Waits;
 import obligo.engine.shapes.Outlooks;
 import obligo.engine.shapes.Shapes;
@@ -67,6 +69,9 @@ final class Slab implements InstanceHolder {
   private static final int LINK_WIDTH = 6;
 
   private static final int USUAL_BATCHES = 32;
+
+  /** No more for each instance are worth adding up. */
+  private static final int USUAL_MATCHES = 2 * RunningTotals.KEPT_APART;
 
   /** The first of its epochs. */
   final long epoch;
@@ -168,6 +173,24 @@ final class Slab implements InstanceHolder {
       bytes += batch == null ? 0 : batch.bytes();
     }
     return bytes;
+  }
+
+  /** Puts totals in place of its matches, if it has so many more than are usual. */
+  void addUpIfDense(int fewMatches) {
+    if (kept.areWorthAddingUp(fewMatches + USUAL_MATCHES * size)) {
+      kept.addUp(Stream.of(batches).filter(Objects::nonNull).toList(), this::totalsOf);
+    }
+  }
+
+  private @Nullable RunningTotals totalsOf(SlabBatch batch, int row) {
+    return RunningTotals.ofAll(
+        IntStream.iterate(batch.newestReader(row), link -> link != NONE, this::earlierReader)
+            .filter(link -> isOpen(instanceOf(link))),
+        link -> {
+          int instance = instanceOf(link);
+          return RunningTotals.of(
+              shapes.plan.rule(rule(instance)), link - firstLink(instance), epochOf(instance));
+        });
   }
 
   /** By estimate, of the triggers that open instances keep. Those of one event share it. */

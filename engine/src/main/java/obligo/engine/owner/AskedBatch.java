@@ -1,10 +1,12 @@
 package obligo.engine.owner;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import obligo.logic.Facts;
 import obligo.planner.Lookup;
 import obligo.planner.Query;
@@ -75,14 +77,42 @@ public class AskedBatch implements Peers.Listener {
     newest[row] = kept.add(news, at, newest[row]);
   }
 
+  /** Takes all its matches out, and returns them with totals in place of those that have some. */
+  Matches takeTotals(IntFunction<@Nullable RunningTotals> ofRow) {
+    var all = new Matches();
+    var totals = new Int2ObjectOpenHashMap<@Nullable RunningTotals>();
+    var newestFirst = new IntArrayList();
+    Matches old = kept.rows;
+    for (int row = 0; newest != null && row < obligations.size(); row++) {
+      for (int at = newestOf(row); at != NONE; at = kept.earlier(at)) {
+        newestFirst.add(at);
+      }
+      RunningTotals own = newestFirst.size() > RunningTotals.KEPT_APART ? ofRow.apply(row) : null;
+      if (own != null) {
+        totals.put(row, own);
+      }
+      while (!newestFirst.isEmpty()) {
+        int at = newestFirst.popInt();
+        all.add(row, old.node(at), old.epoch(at), old.value(at), old.report(at));
+      }
+    }
+    newest = null;
+    return totals.isEmpty() ? all : RunningTotals.addUp(all, totals::get);
+  }
+
   private int newestOf(int row) {
     return newest == null ? NONE : newest[row];
   }
 
   /** How many matches a row has kept, if that is no more than a few dozen. */
   public int matchesOf(int row) {
+    return matchesOf(row, MOST_COUNTED);
+  }
+
+  /** The same, counting up to so many. */
+  public int matchesOf(int row, int most) {
     int count = 0;
-    for (int at = newestOf(row); at != NONE && count < MOST_COUNTED; at = kept.earlier(at)) {
+    for (int at = newestOf(row); at != NONE && count < most; at = kept.earlier(at)) {
       count++;
     }
     return count;

@@ -1,6 +1,8 @@
 package obligo.engine.owner;
 
+import obligo.logic.Residual;
 import obligo.planner.RulePlan;
+import obligo.protocol.InstanceId;
 
 /** Which instances the durable path has taken for good, so that no other path need hold them. */
 public interface Handover {
@@ -23,6 +25,11 @@ public interface Handover {
 
   /** Notes whether later epochs may have to wait, here or for the log, until it takes some. */
   void noteShortage(boolean isShort);
+
+  /** If it takes this instance, it need not make the steps again that the heap is done with. */
+  void noteResidual(InstanceId id, Residual rest);
+
+  void forgetResidual(InstanceId id);
 
   boolean has(long epoch, RulePlan rule);
 }

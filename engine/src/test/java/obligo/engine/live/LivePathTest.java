@@ -68,7 +68,7 @@ class LivePathTest {
               new InstanceRoom(() -> 1L << 30),
               facts,
               new Evaluator());
-      live = new LivePath(context, this, 128);
+      live = new LivePath(context, this, 128, 1024);
     }
 
     void open(long epoch, long... keys) {

@@ -9,7 +9,6 @@ import static obligo.testbed.simulator.StoringCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import obligo.backtest.Capacity;
-import obligo.golden.KnownBug;
 import obligo.model.Verdict;
 import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
@@ -41,7 +40,6 @@ class CostlyInstancesTest {
   }
 
   @Test
-  @KnownBug(value = "H121", fails = "verdicts of the cheap rule")
   void oneInstanceWithAStepForEachPaymentMakesNoOtherRuleLate() {
     var run =
         onOneCore(

@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.backtest.Budget;
 import obligo.backtest.Capacity;
-import obligo.golden.KnownBug;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.testbed.load.Scales;
@@ -27,7 +26,6 @@ class OwnerLimitsTest {
   private static final int HEAP = 1 << 20;
 
   @Test
-  @KnownBug(value = "H89", fails = "the owner's bytes")
   void anInstanceWithManyStepsKeepsToItsHeap() {
     SmallCluster cluster =
         withOneInstance(
@@ -48,7 +46,6 @@ class OwnerLimitsTest {
   }
 
   @Test
-  @KnownBug(value = "H120", fails = "verdicts. expected: 100")
   void soAreAHundredOfTheSameKey() {
     assertThatSumsAreOnTime(100);
   }

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import obligo.backtest.Budget;
-import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Verdict;
@@ -69,7 +68,6 @@ class SlicedInstancesTest {
   }
 
   @Test
-  @KnownBug(value = "H89", fails = "to be less than: 1048576L")
   void norDoesItIfTheyAreSummed() {
     SmallCluster cluster =
         afterADensePast(
@@ -83,7 +81,6 @@ class SlicedInstancesTest {
   }
 
   @Test
-  @KnownBug(value = "H89", fails = "to be less than: 1048576L")
   void norWhileANodeIsSilent() {
     SmallCluster cluster =
         afterADensePast(

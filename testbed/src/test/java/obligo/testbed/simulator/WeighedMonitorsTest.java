@@ -87,7 +87,6 @@ class WeighedMonitorsTest {
 
   /** Every second epoch waits for a req. */
   @Test
-  @KnownBug(value = "no bound", fails = "the owner's bytes")
   void soDoesAnInstanceWithNestedLongWindows() {
     long heap = 256 << 10;
     String rule =

@@ -69,6 +69,7 @@ public final class DurableOwner {
   private final Review review;
   private final StoredSteps steps;
   private final FailureWindow failures;
+  private final Map<InstanceId, Residual> residualsInTheHeap = new HashMap<>();
 
   /** By the name of a rule, how many instances the latest news has woken, and the news before. */
   private Map<String, Integer> woken = new HashMap<>();
@@ -114,6 +115,11 @@ public final class DurableOwner {
     return !isConsistent() || sources.all().stream().anyMatch(AskedSource::hasNews);
   }
 
+  /** What is left of the instances that have been folded on another path. */
+  public Map<InstanceId, Residual> residualsInTheHeap() {
+    return residualsInTheHeap;
+  }
+
   /** Takes an open instance, for which it has had no answer. Returns the work done. */
   int adopt(InstanceId id, Event trigger, int index, int delay) {
     StoredInstance instance = instances.create(id, trigger, index);
@@ -123,6 +129,7 @@ public final class DurableOwner {
         .inherited()
         .remainderOf(id.epoch(), index, instance.rule)
         .ifPresent(rest -> instance.residual = new Residual(rest.formula(), instance.anchor()));
+    instance.residual = residualsInTheHeap.getOrDefault(id, instance.residual);
     sources.introduce(instance);
     instance.isChanged = true;
     return judge(instance);
@@ -391,7 +398,7 @@ public final class DurableOwner {
     if (instance != null && decision != null) {
       decide(instance.id, unlessDoubted(instance, decision));
     }
-    return instance == null ? 1 : judge.lastWork();
+    return instance == null ? 1 : judge.finish();
   }
 
   /** A shelved instance's verdict does not pass through the pending set, which would do this. */

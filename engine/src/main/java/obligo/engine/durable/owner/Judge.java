@@ -3,8 +3,10 @@ package obligo.engine.durable.owner;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -20,7 +22,6 @@ import obligo.logic.Evaluator;
 import obligo.logic.Facts;
 import obligo.logic.Forecast;
 import obligo.logic.Formula;
-import obligo.logic.Residual;
 import obligo.model.Epochs;
 import obligo.model.Evidence;
 import obligo.model.Verdict;
@@ -39,7 +40,7 @@ final class Judge {
   private static final String NEVER_ASKED =
       "an earlier release stored it without asking a node that it reads";
 
-  /** Its basis holds only until the next instance is judged. */
+  /** Its basis holds only until the judgement is finished. */
   record Decision(Verdict verdict, Evidence evidence, Doubts.Basis basis) {
     Decision(Verdict verdict, Evidence evidence) {
       this(verdict, evidence, Doubts.Basis.USUAL);
@@ -83,35 +84,34 @@ final class Judge {
     moved = null;
     Map<StoredSteps.Subject, StoredInstance> ownSteps =
         instance.rule.steps().isEmpty() ? Map.of() : steps.askedOf(instance);
-    Decision decision = decide(instance, ownSteps);
+    Function<StoredSteps.Subject, @Nullable StoredInstance> stepOf =
+        steps.finder(instance, ownSteps);
+    Decision decision = decide(instance, stepOf);
     if (decision != null) {
       ownSteps.values().forEach(steps::end);
       steps.end(instance);
     } else {
-      foldIfLarge(instance);
+      foldIfLarge(instance, stepOf);
       write(instance, ownSteps.values());
     }
     return decision;
   }
 
-  /** What the last judgement cost, in readings of a small row. */
-  int lastWork() {
+  /** Ends the last judgement, and returns what it cost, in readings of a small row. */
+  int finish() {
     long small = known.matches + facts.workOnStandIns() - standInsBefore;
-    return 1 + known.steps.size() + (int) (small / Weight.WORK_A_ROW);
+    int work = 1 + known.steps.size() + (int) (small / Weight.WORK_A_ROW);
+    known.releaseMemory();
+    return work;
   }
 
   private @Nullable Decision decide(
-      StoredInstance instance, Map<StoredSteps.Subject, StoredInstance> ownSteps) {
+      StoredInstance instance, Function<StoredSteps.Subject, @Nullable StoredInstance> stepOf) {
     if (plans.isAbandoned(instance.version, instance.id.rule(), owner, instance.id.epoch())) {
       return decision(instance, Verdict.UNDECIDED, Abandonments.REASON);
     }
     long epoch = instance.anchor();
-    RulePlan rule =
-        gatherFacts(
-            instance,
-            subject ->
-                ownSteps.computeIfAbsent(
-                    subject, _ -> steps.add(instance, subject, ownSteps.values())));
+    RulePlan rule = gatherFacts(instance, stepOf);
     Forecast forecast =
         withLateEvents(instance, evaluator.forecast(instance.formula(), epoch, facts));
     Verdict verdict = forecast.verdict();
@@ -166,7 +166,7 @@ final class Judge {
     return known.awaited.isEmpty()
             || evaluator.forecast(instance.formula(), epoch, facts).isProved()
         ? Optional.empty()
-        : Optional.of(Residual.of(instance.formula(), epoch, facts).formula());
+        : Optional.of(StoredFolding.residualOf(instance, facts).formula());
   }
 
   /** Returns its plan, with a lookup for each step that its matches call for. */
@@ -197,8 +197,11 @@ final class Judge {
                     .anyMatch(each -> each.source().heard().through(each.row().id).most() >= due)
             ? evaluator.wakeEpochs(instance.formula(), instance.anchor(), facts)
             : new long[] {due};
+    Map<AskedSource, Long> lastNeeded = new HashMap<>(2);
+    known.awaited.forEach(each -> lastNeeded.merge(each.source(), each.to(), Math::max));
+    StoredFacts.Awaited last = null;
     for (StoredFacts.Awaited each : known.awaited) {
-      long to = lastNeededOf(each.source());
+      long to = Objects.requireNonNull(lastNeeded.get(each.source()));
       LongUnaryOperator next =
           through -> Arrays.stream(epochs).filter(epoch -> epoch > through).reduce(to, Math::min);
       AskedRows.Row early = steps.forerunners().of(each.row().id);
@@ -206,7 +209,9 @@ final class Judge {
         steps
             .forerunners()
             .sleep(each.row().id, Math.min(each.to(), next.applyAsLong(early.through().least())));
-      } else if (each.row().id.isBefore(each.source().heard().cursor().end())) {
+      } else if (each.row().id.isBefore(each.source().heard().cursor().end())
+          && !each.isLike(last)) {
+        last = each;
         // One that the cursor does not include is judged when it does.
         deadlines.add(
             each.source(), each.lookup().need().compareTo(Need.NODES) >= 0, next, instance.id);
@@ -214,26 +219,17 @@ final class Judge {
     }
   }
 
-  private long lastNeededOf(AskedSource source) {
-    long last = -1;
-    for (int at = 0; at < known.awaited.size() && last < Epochs.FOREVER; at++) {
-      StoredFacts.Awaited each = known.awaited.get(at);
-      last = each.source().equals(source) ? Math.max(last, each.to()) : last;
-    }
-    return last;
-  }
-
-  private void foldIfLarge(StoredInstance instance) {
+  private void foldIfLarge(
+      StoredInstance instance, Function<StoredSteps.Subject, @Nullable StoredInstance> stepOf) {
     if (moved != null
         || matchesOf(instance)
             < Math.max(LEAST_MATCHES_TO_FOLD, 2 * instance.matchesAfterFolding)) {
       return;
     }
-    instance.residual = Residual.of(instance.formula(), instance.anchor(), facts);
-    long[] keepFrom = instance.residual.keepFrom(facts);
-    instance.dropMatches(slot -> keepFrom[slot]);
-    known.steps.forEach(step -> step.row().dropMatches(_ -> keepFrom[step.slot()]));
-    RunningTotals.addUp(instance);
+    StoredFolding.fold(instance, known);
+    if (!known.steps.isEmpty()) {
+      var _ = gatherFacts(instance, stepOf); // Fewer steps are called for now.
+    }
     instance.matchesAfterFolding = matchesOf(instance);
   }
 
@@ -252,7 +248,7 @@ final class Judge {
           known.steps.stream().map(StoredFacts.Answering::row).collect(Collectors.toSet());
       List<InstanceId> kept = new ArrayList<>();
       for (StoredInstance step : ownSteps) {
-        if (known.mayLackCauses || calledFor.contains(step)) {
+        if (known.mayLackCauseOf(step) || calledFor.contains(step)) {
           kept.add(step.id);
           writeIfChanged(step);
         } else {

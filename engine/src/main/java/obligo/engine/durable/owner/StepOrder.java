@@ -6,7 +6,7 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import obligo.engine.durable.rows.DurableContext;
 import obligo.engine.durable.rows.InstanceKeys;
 import obligo.engine.durable.rows.Progress;
@@ -92,14 +92,14 @@ public final class StepOrder {
     return nonce;
   }
 
-  /** For a new step, which matches of these other steps may call for. */
-  long floorOf(long reach, Stream<StoredInstance.Step> binders) {
-    long floor =
-        binders
-            .map(StoredInstance.Step::floor)
-            .filter(unanswered::containsKey)
-            .reduce(before(reach), Math::min);
-    return keptFrom(floor);
+  /** Whether some source has yet to include a step that has this floor. */
+  boolean isUnanswered(long floor) {
+    return unanswered.containsKey(floor);
+  }
+
+  /** For a new step, which matches of unanswered steps with these floors may call for. */
+  long floorOf(long reach, LongStream ofBinders) {
+    return keptFrom(ofBinders.reduce(before(reach), Math::min));
   }
 
   /** The first epoch from this one on that the journals are sure to have. */

@@ -18,20 +18,28 @@ import obligo.planner.Query;
 import obligo.planner.Values;
 import obligo.protocol.Frontier;
 import obligo.protocol.Gap;
+import obligo.protocol.InstanceId;
 import obligo.protocol.Matches;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers the facts of one stored instance at a time, from its rows and the cursors. */
 final class StoredFacts {
   /** A source that owes a row more, through an epoch. */
-  record Awaited(StoredInstance row, Lookup lookup, AskedSource source, long to) {}
+  record Awaited(StoredInstance row, Lookup lookup, AskedSource source, long to) {
+    /** Whether it would set the same deadlines. */
+    boolean isLike(@Nullable Awaited other) {
+      return other != null && source.equals(other.source) && lookup.need() == other.lookup.need();
+    }
+  }
 
   /** A step, and the slot of the facts that it answers. */
   record Answering(StoredInstance row, int slot) {}
 
+  private static final int MOST_KEPT = 256;
+
   final Facts facts;
-  final List<Awaited> awaited = new ArrayList<>();
-  final List<Answering> steps = new ArrayList<>();
+  List<Awaited> awaited = new ArrayList<>();
+  List<Answering> steps = new ArrayList<>();
 
   /** How many matches it has read. */
   int matches;
@@ -39,8 +47,8 @@ final class StoredFacts {
   /** Whether some step has yet to be included by a cursor, so that the store lacks its facts. */
   boolean hasNewSteps;
 
-  /** Whether the matches of such a step could call for further steps. */
-  boolean mayLackCauses;
+  /** The oldest such step whose matches could call for further steps. */
+  private @Nullable InstanceId firstMissingCause;
 
   /** Whether a source will never answer for one of its rows. */
   boolean isNeverAsked;
@@ -75,11 +83,30 @@ final class StoredFacts {
     ofKeepers.clear();
     matches = 0;
     hasNewSteps = false;
-    mayLackCauses = false;
+    firstMissingCause = null;
     isNeverAsked = false;
     instance.lookups().forEach(lookup -> addCursors(instance, lookup, lookup.slot(), null));
+    // A row asks about its whole window, even if it was folded before it was stored.
+    long[] keepFrom =
+        instance.residual == null || instance.rule.steps().isEmpty()
+            ? null
+            : instance.residual.keepFrom(facts);
     for (int at = 0; at < instance.matches.size(); at++) {
-      addMatch(instance, at, instance.matches.obligation(at));
+      int slot = instance.matches.obligation(at);
+      if (keepFrom == null
+          || instance.matches.epoch(at) >= keepFrom[slot]
+          || instance.lookupOfMatch(at).need() != Need.EVENTS) {
+        addMatch(instance, at, slot);
+      }
+    }
+  }
+
+  /** Forgets the last instance if it was large, and frees the heap that it has taken. */
+  void releaseMemory() {
+    if (matches + steps.size() > MOST_KEPT) {
+      facts.releaseMemory();
+      awaited = new ArrayList<>();
+      steps = new ArrayList<>();
     }
   }
 
@@ -96,7 +123,9 @@ final class StoredFacts {
       forerunners.remove(row.id);
     } else {
       hasNewSteps = true;
-      mayLackCauses |= lookup.need() == Need.EVENTS;
+      if (lookup.need() == Need.EVENTS && !mayLackCauseOf(row)) {
+        firstMissingCause = row.id;
+      }
     }
     AskedRows.Row early = forerunners.of(row.id);
     addCursors(row, lookup, slot, early);
@@ -113,6 +142,16 @@ final class StoredFacts {
         addMatch(lookup.query(), found, at, found.report(at), slot);
       }
     }
+  }
+
+  /** Whether a match that the store lacks for now may have called for this step. */
+  boolean mayLackCauseOf(StoredInstance step) {
+    return firstMissingCause != null && firstMissingCause.isBefore(step.id);
+  }
+
+  /** Two keepers tell of each match of such a slot, and one may be far behind the other. */
+  boolean isToldTwice(int slot) {
+    return ofKeepers.containsKey(slot);
   }
 
   /** A forerunner's answers, if there are any, stand in for the cursors. */

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import obligo.language.Place;
@@ -176,8 +177,6 @@ final class StoredInstance {
   /** Drops each slot's matches before an epoch, but for the last value of a state at each node. */
   void dropMatches(IntToLongFunction keepFrom) {
     Matches all = matches;
-    matches = new Matches();
-    isChanged = true;
     Long2IntMap inForce = new Long2IntOpenHashMap();
     Long2IntMap earliest = new Long2IntOpenHashMap();
     for (int row = 0; row < all.size(); row++) {
@@ -187,13 +186,22 @@ final class StoredInstance {
         inForce.put(slotAndNode(all, row), row);
       }
     }
+    keepMatches(
+        row ->
+            lookupOf(all, row).need() == Need.ANY
+                ? earliest.get(all.obligation(row)) == row
+                : (all.epoch(row) >= keepFrom.applyAsLong(all.obligation(row))
+                    || inForce.getOrDefault(slotAndNode(all, row), -1) == row));
+  }
+
+  void keepMatches(IntPredicate rows) {
+    Matches all = matches;
+    matches = new Matches();
+    isChanged = true;
     for (int row = 0; row < all.size(); row++) {
-      int slot = all.obligation(row);
-      if (lookupOf(all, row).need() == Need.ANY
-          ? earliest.get(slot) == row
-          : (all.epoch(row) >= keepFrom.applyAsLong(slot)
-              || inForce.getOrDefault(slotAndNode(all, row), -1) == row)) {
-        matches.add(slot, all.node(row), all.epoch(row), all.value(row), all.report(row));
+      if (rows.test(row)) {
+        matches.add(
+            all.obligation(row), all.node(row), all.epoch(row), all.value(row), all.report(row));
       }
     }
   }

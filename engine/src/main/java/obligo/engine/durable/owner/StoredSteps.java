@@ -2,19 +2,24 @@ package obligo.engine.durable.owner;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Collection;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.LongStream;
 import obligo.engine.durable.rows.DurableContext;
 import obligo.engine.rules.StepReach;
 import obligo.language.Place;
+import obligo.model.Epochs;
 import obligo.planner.Lookup;
 import obligo.planner.QueryName;
 import obligo.planner.RulePlan;
 import obligo.protocol.InstanceId;
 import obligo.protocol.KeyDigest;
+import org.jspecify.annotations.Nullable;
 
 /** Finds and makes the rows of stored instances' steps. */
 final class StoredSteps {
@@ -75,14 +80,14 @@ final class StoredSteps {
   }
 
   static int nodeOf(RulePlan rule, Lookup filledIn) {
-    return templateOf(rule, filledIn.name()).place() instanceof Place.OfBound
+    return rule.steps().templateOf(filledIn.name()).place() instanceof Place.OfBound
             && filledIn.place() instanceof Place.Named named
         ? named.members().getFirst()
         : -1;
   }
 
   static Lookup lookupOf(RulePlan rule, QueryName name, int node) {
-    Lookup template = templateOf(rule, name);
+    Lookup template = rule.steps().templateOf(name);
     return new Lookup(
         template.slot(),
         name,
@@ -96,24 +101,36 @@ final class StoredSteps {
         template.isDueAtEnd());
   }
 
-  private static Lookup templateOf(RulePlan rule, QueryName name) {
-    return rule.steps().templates().stream()
-        .filter(each -> each.name().equals(name))
-        .findFirst()
-        .orElseThrow();
-  }
-
-  /** A new step of an instance that has these others. The caller puts both their rows. */
-  StoredInstance add(StoredInstance instance, Subject subject, Collection<StoredInstance> others) {
-    Lookup lookup = lookupOf(instance.rule, subject.template(), subject.node());
+  /**
+   * Finds an instance's steps among these, and adds those that are new. The caller puts their rows.
+   */
+  Function<Subject, @Nullable StoredInstance> finder(
+      StoredInstance instance, Map<Subject, StoredInstance> steps) {
+    if (instance.rule.steps().isEmpty()) {
+      return _ -> null;
+    }
     StepReach reach = reaches.computeIfAbsent(instance.rule, StepReach::new);
-    long floor =
-        order.floorOf(
-            reach.epochs(),
-            others.stream()
-                .map(other -> requireNonNull(other.step))
-                .filter(other -> reach.bindersOf(lookup.slot()).contains(other.lookup().slot())));
-    return add(instance, subject, floor);
+    Map<Integer, Long> floors = new HashMap<>(2);
+    Consumer<StoredInstance> noteFloor =
+        row -> {
+          StoredInstance.Step step = requireNonNull(row.step);
+          if (order.isUnanswered(step.floor())) {
+            floors.merge(step.lookup().slot(), step.floor(), Math::min);
+          }
+        };
+    steps.values().forEach(noteFloor);
+    return subject ->
+        steps.computeIfAbsent(
+            subject,
+            _ -> {
+              int slot = instance.rule.steps().templateOf(subject.template()).slot();
+              LongStream ofBinders =
+                  reach.bindersOf(slot).stream()
+                      .mapToLong(binder -> floors.getOrDefault(binder, Epochs.FOREVER));
+              StoredInstance row = add(instance, subject, order.floorOf(reach.epochs(), ofBinders));
+              noteFloor.accept(row);
+              return row;
+            });
   }
 
   private StoredInstance add(StoredInstance instance, Subject subject, long floor) {
