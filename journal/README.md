@@ -29,6 +29,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Seals that were guesses](seals-that-were-guesses.md)
 - [Writers and watermarks](writers-and-watermarks.md)
 - [Attacking the writers](attacking-the-writers.md)
+- [Signs of loss](signs-of-loss.md)
 - [Limits at ingest, and bounded evidence](limits-at-ingest.md)
 - [One ledger's clock, and the first epoch](one-ledgers-clock.md)
 

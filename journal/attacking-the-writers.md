@@ -15,7 +15,7 @@ Each fix has a test in `DoubtsTest`, which failed before it.
 
 The simulator had missed these. It lets no other fault happen while a shipper drops posts, and its writers keep one pace.
 
-[Four more ways to a false seal](bugs/dropped-posts-with-no-gap.md) are open. A writer that stops a steady stream for 10 s without `until` still gets a gap that `2ac8620d` did not give: its posts are those of one that dropped that time.
+[Four more ways to a false seal](bugs/dropped-posts-with-no-gap.md) were mended later. A writer that stops a steady stream for 10 s without `until` still gets a gap that `2ac8620d` did not give: its posts are those of one that dropped that time.
 
 ## What held
 
@@ -33,6 +33,6 @@ A lost site, rolling edits of `sources.json` and large restatements were only re
 ## The proofs and the changed tests
 
 - The proofs in [late-event](bugs/late-event.md) and [arrival-paused-relay](bugs/arrival-paused-relay.md) hold. So does the table of [what no design can know](writers-and-watermarks.md#what-no-design-can-know), for posts that no running process has seen. It does not cover a post that a process has refused.
-- [idle-any](bugs/idle-any.md) is proven only after a reboot, and [W133](bugs/w133-a-record-that-differed-in-an-added-field.md) only for a field that was declared before the upgrade. Their other halves are known issues again.
+- [idle-any](bugs/idle-any.md) is proven only after a reboot, and [W133](bugs/w133-a-record-that-differed-in-an-added-field.md) only for a field that was declared before the upgrade. Their other halves were mended later.
 - A long restatement by arrival rested on an assumption that was not stated. It now is.
 - The older tests that were changed for the writers are as strict as before. The simulator's excuses follow the manual's assumptions.

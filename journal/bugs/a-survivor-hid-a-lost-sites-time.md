@@ -18,6 +18,6 @@ A source's new leader now asks whether both seats of such a site have folders th
 
 We thought of doing that for any two new folders. But [moves under a silent writer](a-new-disk-was-taken-for-a-restore.md) look the same, so it is kept to the one layout in which a single failure takes two seats. `status` names that layout.
 
-**Cost.** In that layout, moving both seats while all writers are silent leaves a needless gap.
+In that layout, moving both seats while all writers were silent left a needless gap. So a leader that has saved nothing for a second asks those two whether a folder has begun since, and saves an empty entry if so. That is what any post would have done. `SourceTermTest` shows it.
 
 A model that tested this found that a failover in that layout took 4 s, and not 0.9, since the new leader waited for the dead one's answer. It now looks at its own folder first, and stops at the first denial. `OriginCallsTest` shows it.

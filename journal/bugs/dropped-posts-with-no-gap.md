@@ -1,17 +1,18 @@
-# dropped-posts-with-no-gap: a process has seen a sign of loss, and the source leaves no gap
+# dropped-posts-with-no-gap: a process had seen a sign of loss, and the source left no gap
 
-**Open.** Found by a model that did not write the sources, in [its attack](../attacking-the-writers.md). None of this concerns exact writers, which are the way round.
+**Fixed.** Found by a model that did not write the sources, in [its attack](../attacking-the-writers.md). None of this concerned exact writers.
 
-In each case a writer must also lose a post for good, or be locked out. The source waits for `retry` and then seals, so a paid sale can be `broken`. The [proofs](../writers-and-watermarks.md#what-no-design-can-know) do not cover these, since some process has seen what a legal run lacks.
+In each case a writer also lost a post for good, or was locked out. The source waited for `retry` and then sealed, so a paid sale could be `broken`. [Signs of loss](../signs-of-loss.md) has the options.
 
-| case | cause | what would mend it |
+| case | cause | fix |
 | --- | --- | --- |
-| The leader changes while a steady writer is silent, and that writer has dropped its backlog | A writer's `Rhythm` is kept only in memory, so the successor does not know that it was steady | Saving it: see below |
-| A post is dropped after a 429 or 503 from a process that does not lead its node, or after it was cut short or refused unread | The leader hears of the refusal but not of the records. It could not tell when they return, and a gap for every such refusal would break K1 | That process keeps the post's marks until a leader has them. The leader must then know whether they were saved meanwhile |
-| A bad line is dropped, and another record has the very same time, as with whole seconds | A corrected line is known only by its time | Counting the records of that time |
-| By arrival, a token is revoked after a failover, before its writer has posted again | `TokenWatch` is kept only in memory, at the process that led | Saving a digest of each writer's token |
+| The leader changed while a steady writer was silent, or just before, and that writer dropped its backlog | Its `Rhythm` was only in memory, and any hold ended its run | The position has each writer's habit and the length of its silence. A hold ends no run |
+| A post was dropped after a 429 or 503 from a process that did not lead its node, or after it was cut short or refused unread | The leader heard of the refusal at most, and not of the records | That process keeps the post's marks until a leader has saved them. The leader looks for them in its open epochs |
+| A bad line was dropped, and another record had the very same time | A corrected line was known by its time | It is known by the place of the last good record after it. With none, it is a gap |
+| By arrival, a token was revoked after a failover, before its writer had posted again | `TokenWatch` was only in memory | The position has a fingerprint of each writer's token |
+| A record whose time could not be read was left out, and the others came again | Their return ended the whole doubt | It has a doubt of its own |
+| A list on one line had a bad record, and was dropped | The rest of that line was skipped, and taken for nothing | It counts as unread |
 
-**What was tried.** [A trial](dropped-posts-with-no-gap.patch), whose last revision was not fully tested, saved each steady writer's longest pause in the position, and one more entry once the writer had been silent for too long. A hole of 40 s was then a gap with a failover after 3 s of it, and after 35 s, for named writers and for `"any"`.
-It changes a stored format, and came after this level's formats were fixed. It must also spare `CoverageTest.aLostWritersTimeIsWaitedForOrAGapUntilItIsBack`, whose hole is nearly all a gap already.
+**What is left** is covered by the [proofs](../writers-and-watermarks.md#what-no-design-can-know), since no process that can reach the leader has the sign: the refusing process dies first, or stays cut off for longer than `retry`. So does a post whose token is revoked before the news of it arrives, which a stranger could have sent.
 
-**Test.** `DoubtsTest.soIsOneDuringWhichTheLeaderChanged` shows the first case, and is expected to fail. The others come from reading the code, and no test shows them.
+**Tests.** `DroppedPostsTest`, `RefusedPostsTest`, and `SourceSimulatorTest.aLossThatAProcessHasSeenIsNeverSealedOver`.

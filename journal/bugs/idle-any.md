@@ -1,12 +1,14 @@
-# idle-any: after a long stop, an idle source of `"any"` stays as far behind
+# idle-any: after a long stop, an idle source of `"any"` stayed as far behind
 
-**Open where no machine has rebooted, and otherwise a cost that no design avoids. It is only a delay.** The model that made sources distrust their clocks noted it.
+**Fixed where a machine that has led the source has not rebooted. Otherwise it is a delay that no design avoids.** The model that made sources distrust their clocks noted it.
 
-**How it shows.** All of a node's replicas stop for an hour. Its verdicts are then an hour late until a writer posts a record or `until`. `status` says so.
+**How it showed.** All of a node's replicas stopped for an hour. Its verdicts were then an hour late until a writer posted a record or `until`. `status` said so.
 
-**Why it stays.** An hour's stop looks to every process just like a short one after which [all clocks are an hour ahead](../seals-that-were-guesses.md). To seal up to the clocks, or to end that hour as a gap, would then make the next hour's events late. `WrongClocksTest.aRestartWithWrongClocksSealsNothingEarly` is that run.
+**Fix.** The kernel's monotonic clock runs on while processes stop. Each leader saves how far the writers' time is ahead of that clock, under the id of the machine's boot. A later leader on the same boot goes on from there, whatever the clocks of day say. The lead returns to the first seat by itself, so it is enough that this seat's machine led since the last post and stayed up.
 
-**What was tried.** A build counted the whole outage as time that the writers had reached. The idle source was then on time, but in that run a punctual event was late. So it trades a delay for false verdicts, and was not kept.
-Where no machine has rebooted, the kernel's monotonic clock could time the stop. That needs one more stored file, and was not built. After a reboot nothing tells the two runs apart.
+**After a reboot** an hour's stop looks to every process just like a short one after which [all clocks are an hour ahead](../seals-that-were-guesses.md). To seal up to the clocks, or to end that hour as a gap, would then make the next hour's events late. `WrongClocksTest.aRestartWithWrongClocksSealsNothingEarly` is that run.
+A build that counted the whole outage as time that the writers had reached failed it, and was not kept.
 
-`WrongClocksTest.anIdleSourceIsOnTimeAfterALongStop` is expected to fail.
+**Not built.** A machine that stayed up but has not led since the last post could time the stop too, if followers saved their clocks. It matters only if the leader's machine alone reboots while every replica is stopped.
+
+**Tests.** `WrongClocksTest.anIdleSourceIsOnTimeAfterALongStop` and the one after it, and `SourceTermTest`.

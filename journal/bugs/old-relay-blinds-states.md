@@ -17,6 +17,10 @@ We ran that case once each way, with a sale that must be paid within 5 s. A rela
 
 A false verdict is the worse bug, so neither change was built.
 
+**The proof, for any process and for a `lateness` too.** A writer may post at any process, and takes up to `retry` to send again. Let P fall silent at time t, and let no writer ever have used it. In the legal run nobody pays. In the other, a writer sends the payment to P just after t, and sends it again elsewhere at t + `retry`. P tells nobody, so until then every running process has the same disk, clocks and messages in both runs.
+A seal of time t before t + `retry` is false in the second run, so a source with a `lateness` must wait in both. By arrival the payment then gets a time that is too late, and looks like a new event, so that time must be a gap in both. A writer's other posts meanwhile do not help, since its posts may overtake each other.
+Only another contract escapes: writers that are exact, or that may post only to some processes.
+
 **A way round.** Give the records times of their own, or name a record that restates in `states`.
 
 **Test.** `RelayWatchTest.aRelayThatNoWriterUsesAnyMoreLeavesNoGap` is expected to fail.

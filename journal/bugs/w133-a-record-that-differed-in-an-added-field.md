@@ -49,6 +49,9 @@ Each case takes two records with one id, within `repeats_within`, on either side
 
 [The identity of a record](../record-identity.md) mended all but the second, and `RepeatsWithAddedFieldsTest` has a test for each.
 
-**No design can mend the second.** Take a journal of 0.2.0 with one record. It holds the same bytes whether that record's undeclared `amount` was 10 or 500. A record with 500 now arrives: it must be saved in one history, and dropped in the other. The same holds of a journal of version 8, when the second record lacks `amount`: any digest of 32 bits may be that of some amount, or of another member. So it is an assumption of an upgrade: for a source whose `id` is one pointer that different events share, no field is declared within `repeats_within` of it.
+**No design can mend the second.** Take a journal of 0.2.0 with one record. It holds the same bytes whether that record's undeclared `amount` was 10 or 500. A record with 500 now arrives: it must be saved in one history, and dropped in the other. The same holds of a journal of version 8, when the second record lacks `amount`: any digest of 32 bits may be that of some amount, or of another member. So it is an assumption of an upgrade: for a source whose `id` is one pointer that different events share, no field is declared within `repeats_within` before it.
 
-A model that checked this proof found it too wide. It holds for a field that was declared before the upgrade. One that is declared after it could be put off until the old ids have expired. That is not built, so that half is a known issue, and no test shows it.
+A model that checked this proof found that it covers only a field that was declared before the upgrade. One that is declared after it is now put off: each source reports whether it still knows ids without their members' paths, and `rules apply` refuses to add a field until none does.
+`GoldenPostsTest.idsWithoutTheirMembersAreReportedUntilTheyExpire` and `StoredSourcesTest` show it. The cost is that no field can be declared while such a source has no leader, since it cannot be asked.
+
+That work found one more case, with no upgrade. An id that had expired from the heap, and was found in the entries of an open epoch, counted without a look at its members. `RepeatsWithAddedFieldsTest.anIdThatOnlyItsOpenEpochKeepsIsToldApartToo` shows it.

@@ -1310,6 +1310,7 @@ components:
               from_ms: {type: integer, format: int64}
               until_ms: {type: integer, format: int64}
         assumes: {type: array, items: {enum: [LATENESS, ANY_WRITERS, KAFKA, PAUSES, IDLE_CUT, ARRIVAL]}, description: The assumptions that its seals rest on. Exact writers need none.}
+        has_old_ids: {type: boolean, description: "Whether it still knows ids from before format level 8. Until those expire, no field can be declared."}
         last_passed_over: {type: object, additionalProperties: {type: integer, format: int64}, description: "By the hash of an undeclared type, the last epoch in which it was passed over."}
         known_types:
           description: For each change that declared events, how many types there were then, and from which epoch on it has saved them all.

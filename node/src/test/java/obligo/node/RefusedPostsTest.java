@@ -1,12 +1,16 @@
 package obligo.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpRequest;
 import java.nio.file.Path;
 import java.util.List;
 import obligo.formats.Json;
+import obligo.sources.SourceStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +43,51 @@ class RefusedPostsTest {
       }
       assertThat(verdicts(cluster)).containsExactly("undecided", "undecided");
     }
+  }
+
+  @Test
+  void soDoesOneThatIsCutShortOrFindsNoLeader(@TempDir Path folder) throws IOException {
+    try (var cluster = LocalServers.withSources(folder, SOURCE.replace("500ms", "5s")).startAll()) {
+      long timeMs = System.currentTimeMillis();
+      String asks = record("ask", 0, timeMs) + record("ask", 1, timeMs + 3000);
+      Await.until("it asks", () -> post(cluster, "a", "", asks) == 200);
+      Await.until("it serves", () -> post(cluster, "b", "&until=" + timeMs, "") == 200);
+      postCutShort(cluster, record("reply", 0, timeMs + 100));
+      Await.until("the leader has heard", () -> hasHeardOfARefusal(cluster));
+
+      List<String> majority = cluster.deployment().seats(1).subList(0, 2);
+      majority.forEach(cluster::stop);
+      assertThat(post(cluster, "b", "", record("reply", 1, timeMs + 3100))).isEqualTo(503);
+      majority.forEach(cluster::start);
+      Await.until("the next leader has heard", () -> hasHeardOfARefusal(cluster));
+      Await.until(
+          "both are judged",
+          () -> {
+            String until = "&until=" + System.currentTimeMillis();
+            List.of("a", "b", "c").forEach(node -> post(cluster, node, until, ""));
+            return verdicts(cluster).size() == 2;
+          });
+      assertThat(verdicts(cluster)).containsExactly("undecided", "undecided");
+    }
+  }
+
+  private static String record(String type, int id, long timeMs) {
+    return "{\"type\": \"%s\", \"id\": %d, \"ts\": %d}\n".formatted(type, id, timeMs);
+  }
+
+  private static void postCutShort(LocalServers cluster, String start) throws IOException {
+    URI uri = cluster.request("log-0", "/v1/nodes/b/events?writer=w", cluster.token).build().uri();
+    try (var socket = new Socket(uri.getHost(), uri.getPort())) {
+      String request =
+          "POST %s?%s HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer %s\r\nContent-Length: 999\r\n\r\n%s"
+              .formatted(uri.getPath(), uri.getQuery(), cluster.token, start);
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+    }
+  }
+
+  private static boolean hasHeardOfARefusal(LocalServers cluster) {
+    SourceStatus source = cluster.status("log-0").nodes().get(1).source();
+    return source != null && source.refused() != null;
   }
 
   private static List<String> verdicts(LocalServers cluster) {

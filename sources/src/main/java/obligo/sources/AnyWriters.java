@@ -30,7 +30,7 @@ final class AnyWriters extends GuessedWriters {
 
   @Override
   void begin(long lastServedMs, long nowMs) {
-    steady.forEach(holes::inherit);
+    steady.forEach((writer, reachedMs) -> holes.inherit(writer, reachedMs, nowMs));
   }
 
   @Override

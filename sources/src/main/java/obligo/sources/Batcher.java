@@ -64,6 +64,11 @@ public final class Batcher {
   private final KnownTypes knownTypes;
   private final PassedOverTypes passedOverTypes = new PassedOverTypes();
   private boolean hasNotedTypes;
+
+  /** The last stamp and the last epoch of the entries whose ids lack their members' paths. */
+  private long oldIdsStampMs = -1;
+
+  private long oldIdsEpoch = -1;
   private long nextEpoch;
   private List<LateEvent> lateInLastBatches = new ArrayList<>();
 
@@ -131,6 +136,24 @@ public final class Batcher {
     return id != null && ids.contains(id) && ids.stampMsOf(id) + 1000 <= stampMs;
   }
 
+  /** See {@link SourceStatus#hasOldIds}. */
+  boolean hasOldIds() {
+    return context.source().tellsRecordsApartByFields()
+        && (oldIdsStampMs >= ids.oldestStampMs() || oldIdsEpoch >= nextEpoch);
+  }
+
+  /** The {@linkplain RefusedPost#markOf marks} of the records that an open epoch holds. */
+  Set<Long> marksIn(long epoch) {
+    var content = new Content();
+    open.parts(epoch).forEach(part -> content.addEncoded(part, codec));
+    Set<Long> marks = new HashSet<>();
+    for (Timed each : content.events) {
+      long timeNs = startNs(epoch) + each.sinceStartNs();
+      marks.add(RefusedPost.markOf(timeNs, each.restates() ? null : each.event()));
+    }
+    return marks;
+  }
+
   /** Forgets the ids that have expired by a stamp, and gives the oldest stamp that is left. */
   long expireIds(long stampMs) {
     earlier.advanceTo(stampMs);
@@ -158,8 +181,8 @@ public final class Batcher {
         || SourceRecord.oldestMs(post.records(), oldMs) == oldMs) {
       return place(post.records(), post.key(), null, writer, stampMs, onFresh);
     }
-    Set<SourceRecord.Id> expired = expiredIdsOfOpenEpochs(post);
-    return post.key() != null && expired.contains(post.key())
+    EarlierRecords.Found expired = expiredIdsOfOpenEpochs(post);
+    return post.key() != null && expired.has(post.key())
         ? placeRepeats(post, stampMs)
         : place(post.records(), post.key(), expired, writer, stampMs, onFresh);
   }
@@ -187,17 +210,14 @@ public final class Batcher {
    * Those of a post's ids that the heap has forgotten, though the entry that saved them has a part
    * in one of the post's epochs that is still open.
    */
-  private Set<SourceRecord.Id> expiredIdsOfOpenEpochs(LiveSource.Post post) {
+  private EarlierRecords.Found expiredIdsOfOpenEpochs(LiveSource.Post post) {
     LongSummaryStatistics epochs =
         post.records().stream()
             .mapToLong(record -> times.epochAt(record.timeMs()))
             .filter(epoch -> open.hasIdsBefore(epoch, ids.oldestStampMs()))
             .summaryStatistics();
-    Set<SourceRecord.Id> found = new HashSet<>();
+    EarlierRecords.Found found = earlier.searchFor(post.records(), post.key());
     if (epochs.getCount() > 0) {
-      Set<SourceRecord.@Nullable Id> wanted = new HashSet<>();
-      wanted.add(post.key());
-      post.records().forEach(record -> wanted.addAll(record.idsOfOriginals()));
       context
           .journal()
           .read(
@@ -206,9 +226,7 @@ public final class Batcher {
               entry -> {
                 var in = new ByteReader(entry);
                 var _ = EpochPart.readAll(in);
-                EntryIds.read(in).ids().stream()
-                    .filter(id -> wanted.contains(id) && !ids.contains(id))
-                    .forEach(found::add);
+                found.add(EntryIds.read(in));
               });
     }
     return found;
@@ -218,7 +236,7 @@ public final class Batcher {
   private Placed place(
       List<SourceRecord> records,
       SourceRecord.@Nullable Id key,
-      @Nullable Set<SourceRecord.Id> expired,
+      EarlierRecords.@Nullable Found expired,
       int writer,
       long stampMs,
       Consumer<SourceRecord> onFresh) {
@@ -236,9 +254,8 @@ public final class Batcher {
     long passedOver = 0;
     for (SourceRecord record : records) {
       if (isSaved.test(record)
-          || record.idsOfOriginals().stream()
-              .anyMatch(
-                  id -> freshIds.containsKey(id) || (expired != null && expired.contains(id)))) {
+          || record.idsOfOriginals().stream().anyMatch(freshIds::containsKey)
+          || (expired != null && expired.hasAnOriginalOf(record))) {
         repeated++;
         if (expired != null && record.id() != null && needsRenewal(record.id(), stampMs)) {
           renewed.put(record.id(), record.earlierIds().members());
@@ -332,6 +349,10 @@ public final class Batcher {
   void add(ByteReader entry) {
     List<EpochPart> parts = EpochPart.readAll(entry);
     EntryIds fresh = EntryIds.read(entry);
+    if (!fresh.hasPaths() && !fresh.ids().isEmpty()) {
+      oldIdsStampMs = Math.max(oldIdsStampMs, fresh.stampMs());
+      oldIdsEpoch = parts.stream().mapToLong(EpochPart::epoch).reduce(oldIdsEpoch, Math::max);
+    }
     for (EpochPart part : parts) {
       part.passedOver().forEach(type -> passedOverTypes.note(type, part.epoch()));
       if (part.epoch() >= nextEpoch) {

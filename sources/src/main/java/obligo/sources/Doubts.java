@@ -33,7 +33,7 @@ final class Doubts {
    *     untilMs}
    * @param slackMs what is left of a hole is forgiven if it is no longer than this. 0 if it is none
    * @param isGap false for a hole that may well be a pause, unless an old post falls into it
-   * @param marks of a refused post: see {@link RefusedPost#marks}
+   * @param marks of a refused post: see {@link RefusedPost#doubts}
    */
   record Doubt(
       String writer,
@@ -130,7 +130,7 @@ final class Doubts {
     if (missing.isEmpty()) {
       return;
     }
-    records.forEach(record -> RefusedPost.marksOf(record).forEach(missing::remove));
+    RefusedPost.marksOf(records).forEach(missing::remove);
     for (Map.Entry<String, Doubt> each : Map.copyOf(open.view()).entrySet()) {
       Doubt doubt = each.getValue();
       List<Long> left = doubt.marks.stream().filter(missing::contains).toList();

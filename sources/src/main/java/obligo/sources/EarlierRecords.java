@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says which records repeat saved ones. It reads the journal for two things that the heap lacks.
@@ -43,12 +44,17 @@ final class EarlierRecords {
 
   /** The test holds only for these records, and until the next entry is added. */
   Predicate<SourceRecord> repeatsAmong(List<SourceRecord> records) {
-    var found = new Found(records);
+    var found = new Found(records, null);
     if (!spilled.isEmpty() && !records.isEmpty()) {
       spilled.readAll(found::add);
     }
     withIds.read(secondsInDoubt(records), found::add);
     return found::isRepeat;
+  }
+
+  /** For entries whose ids have expired, which its caller reads. */
+  Found searchFor(List<SourceRecord> records, SourceRecord.@Nullable Id key) {
+    return new Found(records, key);
   }
 
   /** Those in which a record was saved that may differ from one of these in a later field. */
@@ -66,19 +72,22 @@ final class EarlierRecords {
   }
 
   /** What the journal has about some records. */
-  private final class Found {
+  final class Found {
     private final List<SourceRecord> records;
+    private final SourceRecord.@Nullable Id key;
     private final Set<SourceRecord.Id> wanted = new HashSet<>();
     private final Set<SourceRecord.Id> ids = new HashSet<>();
     private final Map<SourceRecord.Id, MemberDigests.Undeclared> members = new HashMap<>();
 
-    Found(List<SourceRecord> records) {
+    private Found(List<SourceRecord> records, SourceRecord.@Nullable Id key) {
+      this.key = key;
       this.records = records;
     }
 
     void add(EntryIds entry) {
       if (wanted.isEmpty()) {
         records.forEach(record -> wanted.addAll(record.idsOfOriginals()));
+        Optional.ofNullable(key).ifPresent(wanted::add);
       }
       entry.ids().stream().filter(wanted::contains).forEach(ids::add);
       entry.forEachWithMembers(
@@ -89,11 +98,22 @@ final class EarlierRecords {
           });
     }
 
-    boolean isRepeat(SourceRecord record) {
+    boolean has(SourceRecord.Id id) {
+      return ids.contains(id);
+    }
+
+    boolean hasAnOriginalOf(SourceRecord record) {
+      return !ids.isEmpty() && repeatsOneOf(ids::contains, record);
+    }
+
+    private boolean isRepeat(SourceRecord record) {
+      return repeatsOneOf(id -> inHeap.contains(id) || has(id), record);
+    }
+
+    private boolean repeatsOneOf(Predicate<SourceRecord.Id> saved, SourceRecord record) {
       for (SourceRecord.Id id : record.idsOfOriginals()) {
         MemberDigests.Undeclared its = members.get(id);
-        if ((inHeap.contains(id) || ids.contains(id))
-            && (its == null || !record.earlierIds().differsFrom(id, its))) {
+        if (saved.test(id) && (its == null || !record.earlierIds().differsFrom(id, its))) {
           return true;
         }
       }

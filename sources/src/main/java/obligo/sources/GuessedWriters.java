@@ -1,7 +1,11 @@
 package obligo.sources;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import obligo.sources.LiveSource.Post;
 
 /**
@@ -31,9 +35,12 @@ abstract sealed class GuessedWriters extends WriterPolicy permits NamedWriters, 
 
   @Override
   void advanceTo(long nowMs) {
-    if (whyHeld().isPresent()) {
-      holes.noteAHold();
-    }
+    holes.advanceTo(nowMs);
+  }
+
+  @Override
+  boolean hasUnsavedSilence() {
+    return holes.hasUnsavedSilence();
   }
 
   @Override
@@ -74,7 +81,28 @@ abstract sealed class GuessedWriters extends WriterPolicy permits NamedWriters, 
 
   @Override
   void refused(String writer, RefusedPost post, long nowMs) {
-    post.doubts(state.sealedUntilMs(), state.writersTimeMs(nowMs)).stream()
+    doubt(post, _ -> true, nowMs);
+  }
+
+  /** A record of an epoch that has ended was saved, or is too late for any gap. */
+  @Override
+  void refusedEarlier(List<RefusedPost> posts, long nowMs) {
+    Map<Long, Set<Long>> savedByEpoch = new HashMap<>();
+    Predicate<RefusedPost.Mark> isMissing =
+        mark ->
+            mark.timeMs() >= state.sealedUntilMs()
+                && !savedByEpoch
+                    .computeIfAbsent(
+                        state.source.times().epochAt(mark.timeMs()), state.batcher::marksIn)
+                    .contains(mark.value());
+    posts.forEach(post -> doubt(post, isMissing, nowMs));
+  }
+
+  private void doubt(RefusedPost post, Predicate<RefusedPost.Mark> isMissing, long nowMs) {
+    if (post.passedOverAnyOf(state.context.newest().get().types().size())) {
+      post.addUnreadPart();
+    }
+    post.doubts(isMissing, state.sealedUntilMs(), state.writersTimeMs(nowMs)).stream()
         .filter(doubt -> doubt.untilMs() >= state.sealedUntilMs())
         .forEach(doubt -> state.doubts.add(doubt, nowMs));
   }

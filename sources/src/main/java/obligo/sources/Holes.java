@@ -3,18 +3,47 @@ package obligo.sources;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
 
 /**
  * Notices when a writer's times leap from one post to the next by far more than they usually do.
  * Posts in between may be on their way, so the hole is waited for. If the writer's {@link Rhythm}
  * was steady they may have been dropped, so what stays empty ends as a gap.
  *
- * <p>A writer may stand still for its source. So a {@link Hold} ends its run, unless it was silent
- * for too long even without the time of the hold.
+ * <p>A writer may stand still for its source. So after a {@link Hold}, a leap suggests a loss only
+ * if the writer was silent for too long even without the time of the hold.
+ *
+ * <pre>
+ * habit = pause runFrom stepsOfRun silence isDoubted
+ * </pre>
  */
 final class Holes {
+  static final int TAG = 6;
+
   private static final int MOST_WRITERS = 1000;
   private static final int POSTS_TO_KNOW_A_WRITER = 5;
+  private static final long NOTE_EVERY_MS = 1000;
+  private static final long STEP_OF_A_SAVED_PAUSE_MS = 100;
+
+  /**
+   * What the next leader needs of a writer. It seldom changes while that posts steadily.
+   *
+   * @param silenceMs without the time of holds. It is 0 until that is unusual, and grows no further
+   *     once it suggests a loss
+   */
+  record Habit(long pauseMs, long runFromMs, long stepsOfRun, long silenceMs, boolean isDoubted) {
+    void write(ByteWriter out) {
+      LongStream.of(pauseMs, runFromMs, stepsOfRun, silenceMs).forEach(out::writeVarint);
+      out.writeBool(isDoubted);
+    }
+
+    static Habit read(ByteReader in) {
+      return new Habit(
+          in.readVarint(), in.readVarint(), in.readVarint(), in.readVarint(), in.readBool());
+    }
+  }
 
   private static final class Writer {
     Rhythm rhythm = Rhythm.NONE;
@@ -37,28 +66,73 @@ final class Holes {
 
   private final SourceState state;
   private final Map<String, Writer> writers = new HashMap<>();
+  private long notedMs;
+  private boolean hasUnsavedSilence;
 
   Holes(SourceState state) {
     this.state = state;
   }
 
   /** An earlier leader knew this writer, which had come so far. */
-  void inherit(String writer, long reachedMs) {
+  void inherit(String writer, long reachedMs, long nowMs) {
     if (reachedMs > 0) {
+      Habit habit = state.habits.view().getOrDefault(writer, new Habit(0, 0, 0, 0, false));
       var known = new Writer();
-      known.rhythm = Rhythm.NONE.afterAStepTo(reachedMs, false);
+      known.rhythm = new Rhythm(reachedMs, habit.pauseMs, habit.runFromMs, habit.stepsOfRun);
       known.posts = POSTS_TO_KNOW_A_WRITER;
       known.heardMs = reachedMs;
+      known.heardStampMs = state.hold.stampMs() - habit.silenceMs;
+      known.wasHeld = true;
+      if (habit.isDoubted) {
+        doubt(known, state.writersTimeMs(nowMs), nowMs);
+      }
       writers.put(writer, known);
     }
   }
 
-  void noteAHold() {
-    writers.values().forEach(it -> it.wasHeld = true);
+  void advanceTo(long nowMs) {
+    if (state.hold.reason().isPresent()) {
+      writers.values().forEach(it -> it.wasHeld = true);
+    }
+    if (Math.abs(nowMs - notedMs) >= NOTE_EVERY_MS) {
+      notedMs = nowMs;
+      List.copyOf(state.habits.view().keySet()).stream()
+          .filter(writer -> !writers.containsKey(writer))
+          .forEach(state.habits::remove);
+      writers.forEach((writer, known) -> noteHabit(writer, known, nowMs));
+    }
+  }
+
+  /** A source that waits for a silent writer saves nothing else, so this needs an entry. */
+  boolean hasUnsavedSilence() {
+    hasUnsavedSilence &= state.habits.hasChanges();
+    return hasUnsavedSilence;
+  }
+
+  private void noteHabit(String writer, Writer known, long nowMs) {
+    Rhythm rhythm = known.rhythm;
+    long silenceMs = state.hold.stampMs() - known.heardStampMs;
+    boolean isSilent = silenceMs > rhythm.slackMs();
+    boolean isDoubted = nowMs < known.doubtedUntilMs;
+    if (!rhythm.isSteady() && !isDoubted && (isSilent || rhythm.stepsOfRun() < 2)) {
+      state.habits.remove(writer);
+      return;
+    }
+    // Rounded down, so that the next leader misses no hole that this one would have seen.
+    long pauseMs = rhythm.pauseMs() / STEP_OF_A_SAVED_PAUSE_MS * STEP_OF_A_SAVED_PAUSE_MS;
+    long savedSilenceMs =
+        isSilent && rhythm.isSteady()
+            ? Math.min(silenceMs, rhythm.longestLullMs(Frontiers.SILENT_AFTER_MS) + 1)
+            : 0;
+    state.habits.put(
+        writer,
+        new Habit(pauseMs, rhythm.runFromMs(), rhythm.stepsOfRun(), savedSilenceMs, isDoubted));
+    hasUnsavedSilence |= savedSilenceMs > 0;
   }
 
   void forget(String writer) {
     writers.remove(writer);
+    state.habits.remove(writer);
   }
 
   /**
@@ -78,10 +152,6 @@ final class Holes {
       }
     }
     Writer known = writers.computeIfAbsent(writer, _ -> new Writer());
-    long unheldMs = state.hold.stampMs() - known.heardStampMs;
-    if (known.wasHeld && !known.rhythm.suggestsALoss(unheldMs, Frontiers.SILENT_AFTER_MS)) {
-      known.rhythm = known.rhythm.withoutItsRun();
-    }
     long reachedMs = known.rhythm.reachedMs();
     long latenessMs = state.lateness.ms();
     long newestMs = 0;
@@ -115,13 +185,14 @@ final class Holes {
     }
     known.heardMs = clockMs;
     known.heardStampMs = state.hold.stampMs();
-    known.wasHeld = false;
+    known.wasHeld = state.hold.reason().isPresent();
     long statedMs = Math.max(newestMs, untilMs);
     if (statedMs > reachedMs) {
       known.rhythm =
           known.rhythm.afterAStepTo(statedMs, Rhythm.isLive(statedMs, clockMs, latenessMs));
       known.posts++;
     }
+    noteHabit(writer, known, nowMs);
   }
 
   /**
@@ -154,7 +225,9 @@ final class Holes {
     if (lengthMs <= slackMs) {
       return lengthMs;
     }
-    boolean isALoss = known.rhythm.suggestsALoss(lengthMs, Frontiers.SILENT_AFTER_MS);
+    boolean isALoss =
+        known.rhythm.suggestsALoss(lengthMs, Frontiers.SILENT_AFTER_MS)
+            && (!known.wasHeld || isALossDespiteTheHold(known, toMs));
     boolean isGap = isALoss || nowMs < known.doubtedUntilMs;
     boolean isAwaited =
         known.posts >= POSTS_TO_KNOW_A_WRITER
@@ -174,6 +247,13 @@ final class Holes {
     }
     // A leap just after an outage of the source says nothing of the writer's habits.
     return isGap || state.hold.reason().isPresent() ? 0 : lengthMs;
+  }
+
+  /** What has ended without a silent writer that the source knows is a gap already. */
+  private boolean isALossDespiteTheHold(Writer known, long toMs) {
+    long unheldMs = state.hold.stampMs() - known.heardStampMs;
+    return known.rhythm.suggestsALoss(unheldMs, Frontiers.SILENT_AFTER_MS)
+        && toMs - state.sealedUntilMs() > known.rhythm.slackMs();
   }
 
   private void doubt(Writer known, long endOfBacklogMs, long nowMs) {

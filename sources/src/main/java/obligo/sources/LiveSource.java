@@ -2,6 +2,7 @@ package obligo.sources;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import obligo.model.Batch;
 import obligo.model.DelayedEvent;
@@ -139,9 +140,24 @@ public final class LiveSource {
     writers.clockLeapt(ms, nowMs);
   }
 
+  /**
+   * The clock is so far ahead of this machine's monotonic one, once {@link #clockLeapt} has been
+   * told. {@code boot} names the machine's present run.
+   */
+  public void noteMonotonicClock(String boot, long offsetMs) {
+    if (state.source.isByClock() && !isOfATopic()) {
+      state.writersClock.measuredBy(boot, offsetMs);
+    }
+  }
+
   /** When an earlier leader last saved anything, or 0. */
   public long lastServedMs() {
     return lastServedMs;
+  }
+
+  /** The time that it was last given, which an entry saves as {@link #lastServedMs}. */
+  public long presentMs() {
+    return state.hold.lastMs();
   }
 
   /** The stamp of the entry that {@link #take} has just returned. */
@@ -275,9 +291,14 @@ public final class LiveSource {
     return noteOffsets(List.of(), nowMs);
   }
 
-  /** Whether a refusal has left a doubt that only {@link #notePosition} would tell a successor. */
+  /**
+   * Whether a refusal or a silence has left a doubt that only {@link #notePosition} would tell a
+   * successor.
+   */
   public boolean hasUnsavedDoubts() {
-    return state.doubts.open.hasChanges() || state.lockedOut.hasChanges();
+    return state.doubts.open.hasChanges()
+        || state.lockedOut.hasChanges()
+        || writers.hasUnsavedSilence();
   }
 
   /** Events up to now may be lost, so their epochs end as gaps. Writers do not send them again. */
@@ -319,6 +340,13 @@ public final class LiveSource {
     writers.refused(writer, post, nowMs);
   }
 
+  /** Some process has refused these posts, which may have been saved before or since. */
+  public void refusedEarlier(String why, List<RefusedPost> posts, long nowMs) {
+    advanceTo(nowMs);
+    state.hold.refused(why);
+    writers.refusedEarlier(posts, nowMs);
+  }
+
   public void noteThatAllReplicasAnswer(long nowMs) {
     writers.noteThatAllReplicasAnswer(nowMs);
   }
@@ -334,10 +362,27 @@ public final class LiveSource {
     writers.noteSilentProcess(process, nowMs);
   }
 
-  /** The token of a writer that has lately posted is revoked. */
-  public void noteLockedOut(String writer, long nowMs) {
+  /**
+   * A post by arrival is about to be taken. Nothing but its token could tell a writer that is
+   * locked out from one that is idle.
+   */
+  public void noteToken(Post post, long token, LongPredicate isRevoked, long nowMs) {
     advanceTo(nowMs);
-    writers.noteLockedOut(writer, nowMs);
+    if (state.tokens.posted(post.writer, token, isRevoked, stampMs())) {
+      writers.noteLockedOut(post.writer, nowMs);
+    }
+    if (post.isLast) {
+      state.tokens.left(post.writer);
+    }
+  }
+
+  /** Looks for writers that have lately posted with a token that is revoked now. */
+  public void checkTokens(LongPredicate isRevoked, long nowMs) {
+    advanceTo(nowMs);
+    state
+        .tokens
+        .newlyLockedOut(isRevoked, stampMs())
+        .forEach(it -> writers.noteLockedOut(it, nowMs));
   }
 
   /** A post has been answered, or a seal saved. Writers that waited long for that were not idle. */

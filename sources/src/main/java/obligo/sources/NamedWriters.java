@@ -25,7 +25,7 @@ final class NamedWriters extends GuessedWriters {
 
   @Override
   void begin(long lastServedMs, long nowMs) {
-    names.forEach(name -> holes.inherit(name, claimedBy(name, nowMs)));
+    names.forEach(name -> holes.inherit(name, claimedBy(name, nowMs), nowMs));
   }
 
   @Override

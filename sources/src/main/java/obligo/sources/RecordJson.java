@@ -112,7 +112,13 @@ public final class RecordJson {
       try (var reader = new Reader(parserOf(body, from), parserOf(body, from), null, nowMs)) {
         from += reader.salvage(post).orElse(body.length - from);
       }
-      while (from < body.length && body[from++] != '\n') {}
+      for (; from < body.length && body[from] != '\n'; from++) {
+        // In a list, further records follow on the same line.
+        if (body[from] == '{') {
+          post.addUnreadPart();
+        }
+      }
+      from++;
     }
     if (from < body.length) {
       post.addUnreadPart();
@@ -227,7 +233,11 @@ public final class RecordJson {
         return OptionalInt.empty();
       } catch (BadInput _) {
         // Its writer has been told what is wrong.
-        post.addBadLine(maker.timeOrNone(found[TIME], nowMs));
+        if (line > 0) {
+          post.addBadLine(maker.timeOrNone(found[TIME], nowMs));
+        } else {
+          post.addUnreadPart();
+        }
         return OptionalInt.of((int) Math.max(0, ahead.currentLocation().getByteOffset() - 1));
       }
     }

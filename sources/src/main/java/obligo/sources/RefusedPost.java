@@ -1,24 +1,89 @@
 package obligo.sources;
 
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.model.Event;
+import org.jspecify.annotations.Nullable;
 
-/** What could be read of a post that was not saved: its times, and how to know it if it returns. */
+/**
+ * What could be read of a post that was not saved: its times, and how to know it if it returns.
+ *
+ * <p>Its good records are known by their times and events. A corrected line has nothing sure in
+ * common with the bad one, and another record may have the same time. So it is known by what
+ * follows it: the post's last good record returns in the same place only if no line before it was
+ * left out. Nothing shows that a bad line after that record has been corrected.
+ *
+ * <pre>
+ * text = base 64 of: span span span count (time mark)* placeOfLast knownTypes
+ * span = from until hasUnknownTimes
+ * </pre>
+ */
 public final class RefusedPost {
-  private long fromMs = Long.MAX_VALUE;
-  private long untilMs;
-  private boolean hasUnknownTimes;
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
-  /** Of its first and its last good record, since it may return in parts. */
-  private List<Long> marks = List.of();
+  /** What a good record is known by. */
+  record Mark(long timeMs, long value) {}
 
-  /** Their times. Only a few such lines are read. */
-  private final List<Long> marksOfBadLines = new ArrayList<>();
+  /** The times of some lines. */
+  private record Span(long fromMs, long untilMs, boolean hasUnknownTimes) {
+    static final Span NONE = new Span(Long.MAX_VALUE, 0, false);
+    static final Span UNKNOWN = new Span(Long.MAX_VALUE, 0, true);
 
-  /** One of which nothing is known, such as one that was cut short. */
+    static Span at(long timeMs) {
+      return new Span(timeMs, timeMs, false);
+    }
+
+    Span plus(Span other) {
+      return new Span(
+          Math.min(fromMs, other.fromMs),
+          Math.max(untilMs, other.untilMs),
+          hasUnknownTimes || other.hasUnknownTimes);
+    }
+
+    Stream<Doubts.Doubt> doubt(List<Long> marks, long unknownMs, long nowMs) {
+      Span all = hasUnknownTimes ? plus(at(unknownMs)).plus(at(nowMs)) : this;
+      return all.untilMs == 0
+          ? Stream.empty()
+          : Stream.of(new Doubts.Doubt(all.fromMs, all.untilMs, marks));
+    }
+
+    void write(ByteWriter out) {
+      out.writeVarint(fromMs);
+      out.writeVarint(untilMs);
+      out.writeBool(hasUnknownTimes);
+    }
+
+    static Span read(ByteReader in, long latestMs) {
+      return new Span(in.readVarint(), Math.min(latestMs, in.readVarint()), in.readBool());
+    }
+  }
+
+  private Span whole = Span.NONE;
+  private Span badBeforeLast = Span.NONE;
+  private Span badAfterLast = Span.NONE;
+
+  /** The bad line that was read last, if no line has followed. It may only be cut short. */
+  private Span badAtTheEnd = Span.NONE;
+
+  /** Of its first, its newest and its last good record, since it may return in parts. */
+  private List<Mark> marks = List.of();
+
+  private long placeOfLast;
+  private int records;
+  private boolean hasPassedOver;
+
+  /** How many types its reader knew, if that passed a record over. Otherwise 0. */
+  private int knownTypes;
+
+  /** One that leaves no doubt about any time. */
   public static RefusedPost unread() {
     return new RefusedPost();
   }
@@ -30,67 +95,133 @@ public final class RefusedPost {
   }
 
   void add(SourceRecord record) {
+    endLine();
     if (record.matters()) {
-      long mark = markOf(record);
-      marks = marks.isEmpty() ? List.of(mark) : List.of(marks.getFirst(), mark);
-      addTime(record.timeMs());
+      var mark = new Mark(record.timeMs(), markOf(record.timeNs(), record.event()));
+      Mark newest = marks.isEmpty() || mark.timeMs >= marks.get(1).timeMs ? mark : marks.get(1);
+      marks = List.of(marks.isEmpty() ? mark : marks.getFirst(), newest, mark);
+      whole = whole.plus(Span.at(mark.timeMs));
+      placeOfLast = placeOf(record, records);
+      badBeforeLast = badBeforeLast.plus(badAfterLast);
+      badAfterLast = Span.NONE;
+    } else {
+      hasPassedOver = true;
     }
+    records++;
   }
 
-  /** Once it is corrected, only its time is likely to be the same. */
+  /** A line that began as a record. */
   void addBadLine(long timeNs) {
-    if (timeNs == SourceRecord.NO_TIME) {
-      addUnreadPart();
-    } else {
-      marksOfBadLines.add(timeNs);
-      addTime(Timestamps.toMs(timeNs));
-    }
+    endLine();
+    badAtTheEnd = timeNs == SourceRecord.NO_TIME ? Span.UNKNOWN : Span.at(Timestamps.toMs(timeNs));
+    whole = whole.plus(badAtTheEnd);
+    records++;
+  }
+
+  private void endLine() {
+    badAfterLast = badAfterLast.plus(badAtTheEnd);
+    badAtTheEnd = Span.NONE;
   }
 
   /** It held more, which may be of any time. */
-  public void addUnreadPart() {
-    hasUnknownTimes = true;
+  void addUnreadPart() {
+    whole = whole.plus(Span.UNKNOWN);
   }
 
-  private void addTime(long timeMs) {
-    fromMs = Math.min(fromMs, timeMs);
-    untilMs = Math.max(untilMs, timeMs);
+  /** What was read is only its start, which may end in the middle of a good line. */
+  public void wasCutShort() {
+    badAtTheEnd = Span.NONE;
+    addUnreadPart();
   }
 
-  /** Whether its return could be noticed. */
-  public boolean isRecognisable() {
-    return !marks.isEmpty();
+  public void wasReadWith(int declaredTypes) {
+    knownTypes = hasPassedOver ? declaredTypes : 0;
+  }
+
+  /** Whether its reader may have passed over a record of one of so many types. */
+  boolean passedOverAnyOf(int declaredTypes) {
+    return knownTypes > 0 && knownTypes < declaredTypes;
+  }
+
+  /** Whether it held no event. */
+  boolean isEmpty() {
+    return whole.equals(Span.NONE) && knownTypes == 0;
+  }
+
+  /** One that stands for several, and can never be known to have returned. */
+  static RefusedPost spanning(List<RefusedPost> posts) {
+    var all = new RefusedPost();
+    all.whole = posts.stream().map(it -> it.whole).reduce(Span.NONE, Span::plus);
+    return all;
   }
 
   /**
    * Each lasts until records with all its marks are saved. With none, nothing can show its return.
-   * The good records may return without the bad lines, so those have a doubt of their own.
+   * The good records may return without the bad lines, so those have doubts of their own.
    *
    * @param unknownMs the earliest time that its writer may still have had to send
    */
-  List<Doubts.Doubt> doubts(long unknownMs, long nowMs) {
-    if (!hasUnknownTimes && untilMs == 0) {
-      return List.of();
+  List<Doubts.Doubt> doubts(Predicate<Mark> isMissing, long unknownMs, long nowMs) {
+    List<Long> missing = marks.stream().distinct().filter(isMissing).map(Mark::value).toList();
+    List<Doubts.Doubt> all = new ArrayList<>();
+    if (marks.isEmpty() || !missing.isEmpty()) {
+      whole.doubt(missing, unknownMs, nowMs).forEach(all::add);
     }
-    var whole =
-        new Doubts.Doubt(
-            hasUnknownTimes ? Math.min(fromMs, unknownMs) : fromMs,
-            hasUnknownTimes ? Math.max(untilMs, nowMs) : untilMs,
-            marks.isEmpty() ? marksOfBadLines : marks);
-    if (marksOfBadLines.isEmpty()) {
-      return List.of(whole);
-    }
-    LongSummaryStatistics bad =
-        marksOfBadLines.stream().mapToLong(Timestamps::toMs).summaryStatistics();
-    return List.of(whole, new Doubts.Doubt(bad.getMin(), bad.getMax(), marksOfBadLines));
+    badBeforeLast.doubt(List.of(placeOfLast), unknownMs, nowMs).forEach(all::add);
+    badAfterLast.plus(badAtTheEnd).doubt(List.of(), unknownMs, nowMs).forEach(all::add);
+    return all;
   }
 
-  /** The marks that a saved record accounts for. */
-  static LongStream marksOf(SourceRecord record) {
-    return LongStream.of(markOf(record), record.timeNs());
+  /** The marks that a saved post accounts for. */
+  static LongStream marksOf(List<SourceRecord> post) {
+    return IntStream.range(0, post.size())
+        .filter(at -> post.get(at).matters())
+        .boxed()
+        .flatMapToLong(
+            at -> {
+              SourceRecord record = post.get(at);
+              return LongStream.of(markOf(record.timeNs(), record.event()), placeOf(record, at));
+            });
   }
 
-  private static long markOf(SourceRecord record) {
-    return ~record.timeNs() + ((long) Objects.hashCode(record.event()) << 32);
+  static long markOf(long timeNs, @Nullable Event event) {
+    return ~timeNs + ((long) Objects.hashCode(event) << 32);
+  }
+
+  private static long placeOf(SourceRecord record, int index) {
+    SourceRecord.Id id = record.id();
+    return markOf(record.timeNs(), record.event())
+        + (id == null ? 0 : id.high())
+        + GOLDEN_RATIO * (index + 1L);
+  }
+
+  /** One line, for another process of the same build. */
+  String toText() {
+    var out = new ByteWriter();
+    Stream.of(whole, badBeforeLast, badAfterLast.plus(badAtTheEnd)).forEach(it -> it.write(out));
+    out.writeVarint(marks.size());
+    for (Mark mark : marks) {
+      out.writeVarint(mark.timeMs);
+      out.writeLong(mark.value);
+    }
+    out.writeLong(placeOfLast);
+    out.writeVarint(knownTypes);
+    return Base64.getEncoder().encodeToString(out.toByteArray());
+  }
+
+  /** No time after {@code latestMs} is taken, since no record could have had it. */
+  static RefusedPost fromText(String text, long latestMs) {
+    var in = new ByteReader(Base64.getDecoder().decode(text));
+    var post = new RefusedPost();
+    post.whole = Span.read(in, latestMs);
+    post.badBeforeLast = Span.read(in, latestMs);
+    post.badAfterLast = Span.read(in, latestMs);
+    post.marks =
+        Stream.generate(() -> new Mark(in.readVarint(), in.readLong()))
+            .limit(Math.min(3, in.readCount()))
+            .toList();
+    post.placeOfLast = in.readLong();
+    post.knownTypes = in.readInt();
+    return post;
   }
 }

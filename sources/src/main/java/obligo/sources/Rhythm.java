@@ -43,7 +43,11 @@ record Rhythm(long reachedMs, long pauseMs, long runFromMs, long stepsOfRun) {
 
   /** Whether records were probably dropped in such a hole. None are in one of {@code safeMs}. */
   boolean suggestsALoss(long holeMs, long safeMs) {
-    return isSteady() && holeMs > Math.max(safeMs, PAUSES_OF_A_GAP * pauseMs);
+    return isSteady() && holeMs > longestLullMs(safeMs);
+  }
+
+  long longestLullMs(long safeMs) {
+    return Math.max(safeMs, PAUSES_OF_A_GAP * pauseMs);
   }
 
   Rhythm afterAPauseOf(long ms) {

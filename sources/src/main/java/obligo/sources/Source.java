@@ -136,6 +136,12 @@ public record Source(
     return RecordMaker.requireNotFarAhead(this, ns, nowMs);
   }
 
+  /** Whether two records with one id are different events if a declared field differs. */
+  public boolean tellsRecordsApartByFields() {
+    Identity id = shape.id();
+    return id != null && id.andFields();
+  }
+
   /** Whether it takes posts, and goes by guesses that a post which is held up can make wrong. */
   public boolean guessesAboutPosts() {
     return !isExact && !isOfATopic();

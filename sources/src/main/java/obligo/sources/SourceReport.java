@@ -57,6 +57,7 @@ final class SourceReport {
         state.batcher.knownTypes().steps(),
         state.lost.spans(),
         state.batcher.passedOverTypes().lastEpochs(),
+        state.batcher.hasOldIds(),
         Assumption.of(state.source));
   }
 

@@ -20,7 +20,8 @@ import obligo.formats.ByteWriter;
  * position = count (writer greatest alive)* number clock stamp lateness counts lastLate lostUntil offsets?
  * more     = count (writer first last)* count (types epoch)*
  * unwatched = 0 until (0 0 statesFrom)?      see {@link FirstWatch}
- * item     = see {@link SavedMap}, of {@link ExactWriters}, {@link Doubts} or locked-out writers
+ * item     = see {@link SavedMap}, of {@link ExactWriters}, {@link Doubts} or locked-out writers.
+ *            From version 10 also of {@link Holes}, the {@link TokenWatch} or the {@link WritersClock}
  * lost     = from until                      no such time is as small as a tag
  * </pre>
  */
@@ -53,6 +54,10 @@ final class SourceState {
       new SavedMap<>(
           ArrivalWriters.TAG, (timeMs, out) -> out.writeVarint(timeMs), ByteReader::readVarint);
 
+  final SavedMap<Holes.Habit> habits =
+      new SavedMap<>(Holes.TAG, Holes.Habit::write, Holes.Habit::read);
+  final TokenWatch tokens = new TokenWatch();
+
   private final List<SavedMap<?>> maps;
 
   RecordCounts counts = RecordCounts.NONE;
@@ -80,7 +85,9 @@ final class SourceState {
     writersClock = new WritersClock(source);
     firstWatch = new FirstWatch(context);
     doubts = new Doubts(source);
-    maps = List.of(exactWriters, doubts.open, lockedOut);
+    maps =
+        List.of(
+            exactWriters, doubts.open, lockedOut, habits, tokens.byWriter, writersClock.anchors);
   }
 
   long sealedUntilMs() {
@@ -168,6 +175,12 @@ final class SourceState {
     // sources.json may have changed, and nothing would bring these up to date.
     if (!source.isExact() && firstWatch.isUndecided()) {
       firstWatch.beginsBy(nowMs);
+    }
+    if (!source.guessesAboutPosts() || source.isByArrival()) {
+      habits.removeIf(_ -> true);
+    }
+    if (!source.isByArrival()) {
+      tokens.byWriter.removeIf(_ -> true);
     }
     if (!source.isByClock()) {
       steady.giveUpAll();

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param knownTypes in ascending order
  * @param lost see {@link LostTimes}
  * @param lastPassedOver see {@link PassedOverTypes}
+ * @param hasOldIds whether it still knows ids from before format level 8, which could not tell two
+ *     records apart by a field that was declared now
  * @param assumes what its seals rest on
  */
 public record SourceStatus(
@@ -39,6 +41,7 @@ public record SourceStatus(
     List<KnownTypes.Step> knownTypes,
     List<LostTimes.Span> lost,
     Map<Integer, Long> lastPassedOver,
+    boolean hasOldIds,
     List<Assumption> assumes) {
   /** The last epoch that lacks an event of this type because that was not declared, or -1. */
   public long lastEpochWithout(String type) {
@@ -62,6 +65,7 @@ public record SourceStatus(
         knownTypes,
         lost,
         lastPassedOver,
+        hasOldIds,
         assumes);
   }
 }

@@ -116,6 +116,16 @@ abstract sealed class WriterPolicy
   /** See {@link LiveSource#refused(String, String, RefusedPost, long)}. */
   void refused(String writer, RefusedPost post, long nowMs) {}
 
+  /** See {@link LiveSource#refusedEarlier}. */
+  void refusedEarlier(List<RefusedPost> posts, long nowMs) {
+    refused(LiveSource.NO_WRITER, RefusedPost.unread(), nowMs);
+  }
+
+  /** Whether a writer's silence has grown, which only an entry would tell a successor. */
+  boolean hasUnsavedSilence() {
+    return false;
+  }
+
   /** These records of open epochs must wait until seals have made room. */
   void refusedUntilASeal(String writer, List<SourceRecord> records, long nowMs) {}
 
@@ -125,7 +135,7 @@ abstract sealed class WriterPolicy
   /** See {@link LiveSource#noteSilentProcess}. */
   void noteSilentProcess(String process, long nowMs) {}
 
-  /** See {@link LiveSource#noteLockedOut}. */
+  /** The token of a writer that has lately posted is revoked. */
   void noteLockedOut(String writer, long nowMs) {}
 
   void noteThatAllReplicasAnswer(long nowMs) {}

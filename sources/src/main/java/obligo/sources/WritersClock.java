@@ -12,15 +12,28 @@ import obligo.formats.ByteWriter;
  *
  * <p>Until a writer has stated a time, there is only the nodes' clock to start from.
  *
+ * <p>A machine's monotonic clock times an outage of its processes. So each leader saves how far the
+ * writers' time was ahead of that clock, for any later one on the same boot of that machine.
+ *
  * <pre>
- * clock = twice the lag, plus 1 if a writer has stated a time
+ * clock  = twice the lag, plus 1 if a writer has stated a time
+ * anchor = the writers' time less the monotonic clock, zigzag
  * </pre>
  */
 final class WritersClock {
   /** NTP slews a clock by at most one part in 2,000, and two clocks may be slewed apart. */
   private static final long MS_TO_DRIFT_BY_ONE = 1000;
 
+  private static final int TAG = 8;
+  private static final int MOST_BOOTS = 8;
+  private static final long STEP_OF_AN_ANCHOR_MS = 100;
+
+  /** By boot, since a writer last stated a time. */
+  final SavedMap<Long> anchors =
+      new SavedMap<>(TAG, (ms, out) -> out.writeZigzag(ms), ByteReader::readZigzag);
+
   private final boolean isOfATopic;
+  private String boot = "";
   private long lagMs;
   private boolean isStated;
   private long driftsFromMs;
@@ -40,6 +53,32 @@ final class WritersClock {
     driftsFromMs = nowMs;
   }
 
+  /** The nodes' clock is so far ahead of the monotonic one, which has run since that boot. */
+  void measuredBy(String itsBoot, long offsetMs) {
+    if (!isStated) {
+      return;
+    }
+    Long anchorMs = anchors.view().get(itsBoot);
+    if (boot.isEmpty() && anchorMs != null) {
+      lagMs = Math.clamp(offsetMs - anchorMs, 0, lagMs);
+    }
+    boot = itsBoot;
+    long foundMs = offsetMs - lagMs;
+    if (anchorMs == null || foundMs < anchorMs || foundMs > anchorMs + 2 * STEP_OF_AN_ANCHOR_MS) {
+      anchors.put(boot, foundMs - STEP_OF_AN_ANCHOR_MS);
+    }
+    if (anchors.view().size() > MOST_BOOTS) {
+      forgetOtherBoots();
+    }
+  }
+
+  private void forgetOtherBoots() {
+    anchors.view().keySet().stream()
+        .filter(it -> !it.equals(boot))
+        .toList()
+        .forEach(anchors::remove);
+  }
+
   /** The nodes' clock has been set forward, or back if this is negative. */
   void leapt(long ms) {
     lagMs = Math.max(0, lagMs + ms);
@@ -57,6 +96,7 @@ final class WritersClock {
       driftsFromMs = nowMs;
     }
     isStated = true;
+    forgetOtherBoots();
   }
 
   /** What to tell an operator, if the lag is more than a lateness. */
@@ -77,6 +117,7 @@ final class WritersClock {
   void startAgain() {
     lagMs = 0;
     isStated = false;
+    anchors.removeIf(_ -> true);
   }
 
   void write(ByteWriter out) {

@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
-import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,13 +22,13 @@ class DoubtsTest {
   private static final String NO_TYPE = "{'ts': %d}\n".formatted(Shop.NOON_MS + 30_350);
 
   /** Its writer has posted each second, up to 30 s. */
-  private static TestNode steady(String members) {
+  static TestNode steady(String members) {
     var node = new TestNode(members);
     tickUntil(node, 30_000);
     return node;
   }
 
-  private static void tickUntil(TestNode node, long endMs) {
+  static void tickUntil(TestNode node, long endMs) {
     while (node.nowMs < endMs) {
       node.runUntil(node.nowMs + 1_000);
       node.post("a", record("tick", 0, node.nowMs));
@@ -69,14 +68,15 @@ class DoubtsTest {
     assertThat(node.sealedEvents()).containsExactly("1@30100", "2@30400");
   }
 
+  /** A corrected line looks just like another record of the same time. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aLoneBadLineIsKnownByItsTime(boolean isCorrected) {
+  @ValueSource(ints = {30_350, 30_360})
+  void aLoneBadLineIsAGapWhateverFollows(int nextMs) {
     TestNode node = steady(NAMED);
     node.refuse("a", NO_TYPE);
-    node.post("a", sale(1, isCorrected ? 30_350 : 30_360));
+    node.post("a", sale(1, nextMs));
     tickUntil(node, 60_000);
-    assertThat(node.gaps()).isEqualTo(isCorrected ? List.of() : List.of(30_300L));
+    assertThat(node.gaps()).containsExactly(30_300L);
   }
 
   @Test
@@ -210,7 +210,6 @@ class DoubtsTest {
   }
 
   @Test
-  @KnownBug(value = "dropped-posts-with-no-gap", fails = "the hole")
   void soIsOneDuringWhichTheLeaderChanged() {
     TestNode node = steady(NAMED);
     node.runUntil(50_000);

@@ -53,6 +53,21 @@ class GoldenPostsTest {
         .isEqualTo(new RecordCounts(1, 0, 1, 0));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"journal.7", "journal.8", "journal.9"})
+  void idsWithoutTheirMembersAreReportedUntilTheyExpire(String version) throws IOException {
+    var node = new TestNode("'lateness': '2s', 'writers': ['a']");
+    node.inherit(Files.readAllBytes(Golden.DATA.resolve(version + "/source-post")));
+    node.failOverFor(30_000);
+    node.runUntil(200_000);
+    assertThat(node.status().hasOldIds())
+        .as("while their epochs are open")
+        .isEqualTo(!version.equals("journal.9"));
+    node.post("a", "");
+    node.runUntil(201_000);
+    assertThat(node.status().hasOldIds()).isFalse();
+  }
+
   @Test
   void aRestoreIsWrittenAsItWas() {
     var node = new TestNode("'lateness': '2s', 'writers': 'any'");
@@ -89,6 +104,24 @@ class GoldenPostsTest {
     var node = new TestNode("'time': 'arrival'");
     node.lockOut("a");
     GOLDEN.pin("source-post-with-a-locked-out-writer", node.lastEntry());
+  }
+
+  @Test
+  void aWritersTokenIsWrittenAsItWas() {
+    var node = new TestNode("'time': 'arrival'");
+    node.postWithToken("a", 7, sale(1, 0));
+    GOLDEN.pin("source-post-with-a-token", node.lastEntry());
+  }
+
+  @Test
+  void theHabitOfASilentWriterIsWrittenAsItWas() {
+    var node = new TestNode("'lateness': '2s', 'writers': ['a']");
+    for (int second = 1; second <= 30; second++) {
+      node.runUntil(second * 1_000L);
+      node.post("a", sale(second, node.nowMs));
+    }
+    node.runUntil(45_000);
+    GOLDEN.pin("source-post-with-a-silent-writer", node.lastEntry());
   }
 
   @Test

@@ -132,6 +132,29 @@ class RepeatsWithAddedFieldsTest {
     assertThat(savedWith(1, members + "'fee': 500")).as("the second").isOne();
   }
 
+  @Test
+  void anIdThatOnlyItsOpenEpochKeepsIsToldApartToo() {
+    source =
+        Shop.source("'time': '/ts', 'unit': 'ms', 'id': '/n', 'lateness': '2s', 'writers': ['a']");
+    assertThat(savedLongAfter(0, 10)).isOne();
+    assertThat(savedLongAfter(1, 500)).as("the second").isOne();
+    assertThat(savedLongAfter(1, 10) + savedLongAfter(1, 500)).as("both again").isZero();
+  }
+
+  private long savedLongAfter(int known, int fee) {
+    String line =
+        "{'type': 'sale', 'n': 1, 'ts': %d, 'fee': %d}"
+            .formatted(Shop.NOON_MS, fee)
+            .replace('\'', '"');
+    stampMs += 600_000;
+    long nowMs = Shop.NOON_MS + stampMs;
+    List<SourceRecord> records = json(known).read(line.getBytes(UTF_8), 0, nowMs, _ -> {});
+    var post = new LiveSource.Post("a", records, nowMs, 0, false);
+    Batcher.Placed placed = successor().place(post, 0, stampMs, nowMs, _ -> {});
+    entries.add(placed.entry());
+    return placed.counts().saved();
+  }
+
   /** Version 8 digested each value as it was spelled, and kept no paths. */
   @Test
   void theDigestsOfVersionEightTellARecordFromARepeat() {

@@ -25,6 +25,9 @@ final class TestNode {
   long nowMs;
   boolean expectsHistory = true;
 
+  /** Of the machine that leads, if its monotonic clock is to be used. */
+  Optional<String> boot = Optional.empty();
+
   /** How far the nodes' clocks are ahead of the true time. */
   private long errorMs;
 
@@ -129,8 +132,26 @@ final class TestNode {
 
   /** A post is refused, and what can be read of it is noted. */
   void refuse(String writer, String lines) {
-    byte[] body = lines.replace('\'', '"').getBytes(UTF_8);
-    live.refused(writer, "no", Shop.json(context.source()).salvage(body, clock()), clock());
+    live.refused(writer, "no", salvage(lines), clock());
+    savePosition();
+  }
+
+  RefusedPost salvage(String lines) {
+    return Shop.json(context.source()).salvage(lines.replace('\'', '"').getBytes(UTF_8), clock());
+  }
+
+  /** It is told of all that another process has refused. */
+  void hear(UntoldRefusals untold) {
+    while (!untold.isEmpty()) {
+      UntoldRefusals.Notice notice = untold.next().orElseThrow();
+      long latestMs = clock() + context.source().timing().maxAheadMs();
+      live.refusedEarlier("no", UntoldRefusals.Notice.parse(notice.body(), latestMs), clock());
+      savePosition();
+      untold.told(notice);
+    }
+  }
+
+  private void savePosition() {
     entries.add(new Entry(live.notePosition(clock()), live.stampMs()));
   }
 
@@ -223,9 +244,21 @@ final class TestNode {
     live.noteThatAllReplicasAnswer(clock());
   }
 
+  void postWithToken(String writer, long token, String lines) {
+    var post = new LiveSource.Post(writer, read(lines), clock(), 0, false);
+    live.noteToken(post, token, _ -> false, clock());
+    var _ = take(post);
+  }
+
+  void revoke(long token) {
+    live.checkTokens(it -> it == token, clock());
+    savePosition();
+  }
+
   void lockOut(String writer) {
-    live.noteLockedOut(writer, clock());
-    entries.add(new Entry(live.notePosition(clock()), live.stampMs()));
+    live.noteToken(
+        new LiveSource.Post(writer, List.of(), clock(), 0, false), 1, _ -> false, clock());
+    revoke(1);
   }
 
   void noteSilentReplica() {
@@ -252,10 +285,14 @@ final class TestNode {
   void runUntil(long timeMs, long unansweredSinceMs) {
     while (nowMs < timeMs) {
       nowMs = Math.min(timeMs, nowMs + 50);
+      boot.ifPresent(it -> live.noteMonotonicClock(it, clock() - nowMs));
       List<Batch> due =
           live.due(Shop.NOON_MS + errorMs + Math.min(nowMs, unansweredSinceMs), clock());
       if (!due.isEmpty()) {
         save(due);
+      }
+      if (topic.isEmpty() && live.hasUnsavedDoubts()) {
+        savePosition();
       }
     }
   }

@@ -4,7 +4,7 @@ import static obligo.sources.TestNode.sale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import obligo.golden.KnownBug;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** All the nodes' clocks are wrong alike, so none of them can tell. */
@@ -57,14 +57,30 @@ class WrongClocksTest {
   }
 
   @Test
-  @KnownBug(value = "idle-any", fails = "but was: 98000L")
   void anIdleSourceIsOnTimeAfterALongStop() {
     var node = new TestNode(ANY);
+    node.boot = Optional.of("first");
     node.post("", sale(1, 0));
     node.runUntil(20_000);
     node.restartAll(HOUR_MS, 0);
     node.runUntil(HOUR_MS + 100_000);
-    assertThat(node.sealedUntilMs()).isEqualTo(node.nowMs - 2_000);
+    assertThat(node.sealedUntilMs()).isEqualTo(node.nowMs - 2_100);
+  }
+
+  @Test
+  void aMachineThatHasNotRebootedTimesAStopThoughTheClocksLeapt() {
+    var node = new TestNode(ANY);
+    node.boot = Optional.of("first");
+    node.post("", sale(1, 0));
+    node.runUntil(20_000);
+    node.boot = Optional.of("another");
+    node.restartAll(HOUR_MS, 5 * HOUR_MS);
+    node.runUntil(HOUR_MS + 100_000);
+    assertThat(node.sealedUntilMs()).as("where nothing has timed it").isEqualTo(98_000);
+    node.boot = Optional.of("first");
+    node.restartAll(0, 0);
+    node.runUntil(HOUR_MS + 200_000);
+    assertThat(node.sealedUntilMs()).isEqualTo(node.nowMs - 2_100);
   }
 
   @Test

@@ -107,6 +107,7 @@ class StallsTest {
             List.of(),
             List.of(),
             Map.of(),
+            false,
             List.of());
     var node =
         new Overview.Node(

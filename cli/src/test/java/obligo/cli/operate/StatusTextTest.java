@@ -98,6 +98,7 @@ class StatusTextTest {
             List.of(),
             List.of(),
             Map.of(),
+            false,
             List.of(assumes));
     return new Node(name, name, null, false, false, 0L, 0L, 0L, 0, Map.of(), false, source);
   }

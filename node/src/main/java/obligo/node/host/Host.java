@@ -72,6 +72,7 @@ public final class Host implements AutoCloseable {
   private final Jvm jvm;
   private final Keyring keyring;
   private final Tokens tokens;
+  private volatile boolean isClosed;
   private final Cluster cluster;
   private final Directory directory;
   private final Links monitoring;
@@ -211,7 +212,8 @@ public final class Host implements AutoCloseable {
             clock,
             hasSources ? Optional.of(new FolderOrigin(folder)) : Optional.empty(),
             calls,
-            silences.watch);
+            silences.watch,
+            tokens::isRevoked);
     ProcessHeap heap =
         hasSources
             ? ProcessHeap.withSources(heapBytes, seats.size())
@@ -699,8 +701,13 @@ public final class Host implements AutoCloseable {
     return replicas.keySet().stream().flatMap(participant -> journal(participant).stream());
   }
 
+  public boolean isClosed() {
+    return isClosed;
+  }
+
   @Override
   public void close() {
+    isClosed = true;
     synchronized (this) {
       opener = _ -> {};
     }

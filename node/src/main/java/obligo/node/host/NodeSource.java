@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
@@ -61,7 +60,6 @@ public final class NodeSource implements AutoCloseable {
   private final AgreedClock clock;
   private final RelayWatch relays;
   private final ProcessWatch processes;
-  private final TokenWatch tokens = new TokenWatch(() -> System.nanoTime() / 1_000_000);
   private final Supplier<Optional<SourceTerm>> newTerm;
   private final ScheduledThreadPoolExecutor thread;
 
@@ -107,6 +105,11 @@ public final class NodeSource implements AutoCloseable {
     inTerm(leading -> leading.refused(writer, why, post), () -> {});
   }
 
+  /** Some process has refused these posts. It answers once what is known of them is saved. */
+  public Answer refusedEarlier(String why, List<RefusedPost> posts) {
+    return await((leading, answer) -> leading.refusedEarlier(why, posts, answer));
+  }
+
   /** Answers once all that an exact writer's position rests on is saved. */
   public Answer positionOf(String writer) {
     return await((leading, answer) -> leading.tellPosition(writer, null, answer));
@@ -118,21 +121,6 @@ public final class NodeSource implements AutoCloseable {
         leading -> task.accept(leading, answer),
         () -> answer.complete(unavailable("this process has just lost the lead of " + name)));
     return answer.completeOnTimeout(unavailable(SLOW), ANSWER_WITHIN_S, TimeUnit.SECONDS).join();
-  }
-
-  /**
-   * A writer's post is about to be saved. By arrival, nothing but its token could tell a writer
-   * that is locked out from one that is idle.
-   */
-  public void isGranted(String writer, boolean isLast, BooleanSupplier isRevoked) {
-    if (source.isByArrival()) {
-      if (tokens.posted(writer, isRevoked)) {
-        inTerm(leading -> leading.lockedOut(writer), () -> {});
-      }
-      if (isLast) {
-        tokens.left(writer);
-      }
-    }
   }
 
   /** From now on, posts may hang at that process. */
@@ -191,9 +179,11 @@ public final class NodeSource implements AutoCloseable {
 
     /**
      * Saves all of the records or none. It needs no call of {@link #refused}, whatever it returns.
+     *
+     * @param token the fingerprint of the post's token
      */
-    public Answer save(LiveSource.Post post) {
-      Answer answer = await((leading, future) -> leading.save(post, future));
+    public Answer save(LiveSource.Post post, long token) {
+      Answer answer = await((leading, future) -> leading.saveWithToken(post, token, future));
       if (answer.equals(unavailable(SLOW))) {
         refused(SLOW);
       }
@@ -235,7 +225,6 @@ public final class NodeSource implements AutoCloseable {
         .newlySilent(retryMs)
         .or(() -> processes.newlySilent(retryMs))
         .ifPresent(leading::postsMayHangAt);
-    tokens.newlyLockedOut().forEach(leading::lockedOut);
     leading.tick(answeredUntilMs());
   }
 

@@ -76,13 +76,37 @@ record OriginCalls(SourceTime time, List<String> peers, List<String> pair) {
           call(seat, sinceMs)
               .whenComplete(
                   (reply, failure) -> {
-                    boolean isNew = failure == null && reply[0] == KINDS.indexOf(Kind.NEW);
+                    boolean isNew = failure == null && saysNew(reply);
                     if (!isNew || awaited.decrementAndGet() == 0) {
                       areAllNew.complete(isNew);
                     }
                   });
     }
     return areAllNew.join();
+  }
+
+  /** It never blocks, and is completed only if one says so. */
+  CompletableFuture<Boolean> isAnyOfThePairNew(long sinceMs) {
+    var isNew = new CompletableFuture<Boolean>();
+    for (String seat : sinceMs == 0 ? List.<String>of() : pair) {
+      if (peers.contains(seat)) {
+        var _ =
+            call(seat, sinceMs)
+                .thenAccept(
+                    reply -> {
+                      if (saysNew(reply)) {
+                        isNew.complete(true);
+                      }
+                    });
+      } else if (time.folderSince(sinceMs) == Kind.NEW) {
+        isNew.complete(true);
+      }
+    }
+    return isNew;
+  }
+
+  private static boolean saysNew(byte[] reply) {
+    return reply[0] == KINDS.indexOf(Kind.NEW);
   }
 
   /** Each saved post was on one of the others, so nothing is lost if all those were kept. */

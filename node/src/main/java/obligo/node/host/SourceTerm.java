@@ -16,6 +16,7 @@ import obligo.sources.Batcher;
 import obligo.sources.LiveSource;
 import obligo.sources.NoRoomForRecords;
 import obligo.sources.OutOfTurn;
+import obligo.sources.RecordCounts;
 import obligo.sources.RefusedPost;
 import obligo.sources.SavedPosts;
 import obligo.sources.SourceContext;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class SourceTerm {
   /** Events wait in the journal for an overloaded monitor, but only for so long. */
   private static final long OVERLOAD_PATIENCE_MS = 10_000;
+
+  private static final long CHECK_TOKENS_MS = 250;
+  private static final long ASK_OF_MOVES_MS = 1000;
 
   /** The node's monitor, as far as sealing concerns it. */
   interface Reader {
@@ -75,6 +79,13 @@ final class SourceTerm {
   private @Nullable TopicSource topic;
   private long clockOffsetMs;
   private long sealedMs;
+  private long tokensCheckedMs;
+
+  /** When it, or an earlier leader, last saved anything. */
+  private long savedMs;
+
+  private long askedOfMovesMs;
+  private CompletableFuture<Boolean> hasMoved = CompletableFuture.completedFuture(false);
   private boolean isClosing;
   private boolean hasNotedItsLoss;
   private @Nullable Overload overload;
@@ -104,6 +115,8 @@ final class SourceTerm {
     long nowMs = moment.nowMs();
     clockOffsetMs = moment.offsetMs();
     source.begin(journal.position(), moment.steadyForMs(), nowMs);
+    source.noteMonotonicClock(SourceTime.BOOT, clockOffsetMs);
+    savedMs = source.lastServedMs();
     if (monitor.hasPast()) {
       source.noteUnknownPast(nowMs);
     }
@@ -174,8 +187,9 @@ final class SourceTerm {
 
   void refused(String writer, String why, RefusedPost post) {
     if (!isClosing) {
-      source.refused(writer, why, post, readClock());
-      saveAnyDoubts();
+      long nowMs = readClock();
+      source.refused(writer, why, post, nowMs);
+      saveAnyDoubts(nowMs);
     }
   }
 
@@ -183,16 +197,41 @@ final class SourceTerm {
     source.noteSilentProcess(process, readClock());
   }
 
-  void lockedOut(String writer) {
-    if (!isClosing) {
-      source.noteLockedOut(writer, readClock());
-      saveAnyDoubts();
+  /** The answer comes once all that a successor needs of these posts is saved. */
+  void refusedEarlier(String why, List<RefusedPost> posts, CompletableFuture<Answer> answer) {
+    if (isClosing) {
+      answer.complete(closed());
+    } else {
+      long nowMs = readClock();
+      source.refusedEarlier(why, posts, nowMs);
+      // A seal that is under way has made it pass over old records, and may yet fail.
+      if (unsavedSeal != null || source.hasUnsavedDoubts()) {
+        savePost(source.notePosition(nowMs));
+      }
+      answerOnceSaved(new NodeSource.Saved(RecordCounts.NONE), answer);
     }
   }
 
-  private void saveAnyDoubts() {
+  /** The same as {@link #save}, for a post that came with the token of this fingerprint. */
+  void saveWithToken(LiveSource.Post post, long token, CompletableFuture<Answer> answer) {
+    if (!isClosing
+        && context.source().isByArrival()
+        && !post.writer().equals(LiveSource.NO_WRITER)) {
+      source.noteToken(post, token, time.isRevoked(), readClock());
+    }
+    save(post, answer);
+  }
+
+  private void checkTokens(long nowMs) {
+    if (context.source().isByArrival() && Math.abs(nowMs - tokensCheckedMs) >= CHECK_TOKENS_MS) {
+      tokensCheckedMs = nowMs;
+      source.checkTokens(time.isRevoked(), nowMs);
+    }
+  }
+
+  private void saveAnyDoubts(long nowMs) {
     if (source.hasUnsavedDoubts()) {
-      savePost(source.notePosition(readClock()));
+      savePost(source.notePosition(nowMs));
     }
   }
 
@@ -222,6 +261,7 @@ final class SourceTerm {
     AgreedClock.Moment moment = time.clock().now();
     source.clockLeapt(moment.offsetMs() - clockOffsetMs, moment.nowMs());
     clockOffsetMs = moment.offsetMs();
+    source.noteMonotonicClock(SourceTime.BOOT, clockOffsetMs);
     return moment.nowMs();
   }
 
@@ -285,6 +325,7 @@ final class SourceTerm {
   private void savePost(Batcher.Placed placed) {
     var extent =
         new SourceJournal.Extent(placed.fromEpoch(), placed.throughEpoch(), source.stampMs());
+    savedMs = source.presentMs();
     lastPost = journal.savePost(extent, placed.entry(), source.lateEventsOf(placed));
   }
 
@@ -296,7 +337,7 @@ final class SourceTerm {
       tellPosition(post.writer(), refusal.getMessage(), answer);
       return;
     } catch (NoRoomForRecords refusal) {
-      saveAnyDoubts();
+      saveAnyDoubts(nowMs);
       String why = String.valueOf(refusal.getMessage());
       boolean isFinal = refusal.kind() == NoRoomForRecords.Kind.EPOCH;
       answer.complete(new NotSaved(isFinal ? new Outcome.TooLarge(why) : new Outcome.Busy(why)));
@@ -334,11 +375,30 @@ final class SourceTerm {
       source.noteThatAllReplicasAnswer(nowMs);
     }
     noteAnyLoss(nowMs);
+    if (topic == null && !isClosing) {
+      checkTokens(nowMs);
+      saveAnyDoubts(nowMs);
+      outliveMoves(nowMs);
+    }
     if (unsavedSeal == null && notReady.isEmpty()) {
       seal(isClosing ? source.dueToClose() : source.due(answeredUntilMs, nowMs), nowMs);
     }
     Optional<String> why = notReady.or(() -> Optional.ofNullable(overload).map(Overload::why));
     status = topic == null ? source.status(why, nowMs) : topic.status(why, nowMs);
+  }
+
+  /**
+   * Two folders of one site that both began after the last entry look like a lost site. So a source
+   * that has nothing to save writes an entry once it hears that one of them has been moved.
+   */
+  private void outliveMoves(long nowMs) {
+    if (hasMoved.getNow(false)) {
+      savePost(source.notePosition(nowMs));
+      hasMoved = CompletableFuture.completedFuture(false);
+    } else if (Math.abs(nowMs - Math.max(savedMs, askedOfMovesMs)) >= ASK_OF_MOVES_MS) {
+      askedOfMovesMs = nowMs;
+      hasMoved = origins.isAnyOfThePairNew(savedMs);
+    }
   }
 
   /**
@@ -373,6 +433,7 @@ final class SourceTerm {
     if (overload == null) {
       LiveSource.Seal seal = source.seal(due);
       sealedMs = nowMs;
+      savedMs = nowMs;
       unsavedSeal =
           journal
               .saveSeal(due, seal.keepFromStampMs(), seal.position())

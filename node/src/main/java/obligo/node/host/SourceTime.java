@@ -1,9 +1,14 @@
 package obligo.node.host;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
 import obligo.node.host.FolderOrigin.Kind;
 import obligo.storage.Transport;
 
@@ -13,6 +18,7 @@ import obligo.storage.Transport;
  * @param origin empty if it has no source
  * @param calls by which it asks when other folders began
  * @param processes says when one has fallen silent
+ * @param isRevoked says that of the token with a fingerprint
  * @param copiesHeardOf the {@link #copyBeganMs} of each peer that it has asked
  */
 record SourceTime(
@@ -20,12 +26,29 @@ record SourceTime(
     Optional<FolderOrigin> origin,
     Transport calls,
     ProcessWatch processes,
+    LongPredicate isRevoked,
     Map<String, CompletableFuture<Long>> copiesHeardOf) {
   private static final long MOST_SKEW_MS = 1000;
 
+  /** Names this machine's present run, over which {@link System#nanoTime} never starts again. */
+  static final String BOOT = readBoot();
+
   SourceTime(
-      AgreedClock clock, Optional<FolderOrigin> origin, Transport calls, ProcessWatch processes) {
-    this(clock, origin, calls, processes, new ConcurrentHashMap<>());
+      AgreedClock clock,
+      Optional<FolderOrigin> origin,
+      Transport calls,
+      ProcessWatch processes,
+      LongPredicate isRevoked) {
+    this(clock, origin, calls, processes, isRevoked, new ConcurrentHashMap<>());
+  }
+
+  private static String readBoot() {
+    try {
+      return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
+    } catch (IOException _) {
+      // Only Linux says it. Elsewhere each start of a process counts as a reboot.
+      return UUID.randomUUID().toString();
+    }
   }
 
   /** Whether its clock has been checked against another, and has dated its folder. */

@@ -17,6 +17,8 @@ import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.node.deployment.Cluster;
 import obligo.node.report.ProcessReport;
+import obligo.sources.Source;
+import obligo.sources.SourceStatus;
 import obligo.storage.KnownFields;
 
 /**
@@ -63,6 +65,44 @@ record AddedFields(
         throw Problem.badRequest(
             "nothing was changed: the rule %s would read an added field before epoch %d, when a node may still have dropped it. Apply it %d epochs from now"
                 .formatted(rule.name(), savedFrom, savedFrom - firstRead));
+      }
+    }
+  }
+
+  /**
+   * Throws a {@link Problem} if the change adds a field while a source might take a record that
+   * differs only in that for a repeat of one that an earlier release saved.
+   */
+  void requireThatRepeatsCanBeTold(Amendment change) {
+    List<Integer> nodes =
+        cluster.sources().all().stream()
+            .filter(Source::tellsRecordsApartByFields)
+            .flatMap(source -> source.nodes().stream())
+            .toList();
+    if (nodes.isEmpty()
+        || change.next().schema().addedFields() == rulebook.newest().schema().addedFields()) {
+      return;
+    }
+    Map<Integer, Boolean> hasOldIds = new HashMap<>();
+    for (ProcessReport report : reports.get()) {
+      for (ProcessReport.Replica replica : report.replicas()) {
+        ProcessReport.Lead lead = replica.lead();
+        SourceStatus source = lead == null ? null : lead.source();
+        if (source != null || (lead != null && lead.closed())) {
+          hasOldIds.merge(
+              replica.participant(), source != null && source.hasOldIds(), Boolean::logicalOr);
+        }
+      }
+    }
+    for (int node : nodes) {
+      if (!hasOldIds.containsKey(node)) {
+        throw Problem.unavailable(
+            "nothing was changed: %s has not said that it can tell records apart by a new field"
+                .formatted(cluster.nameOf(node)));
+      } else if (hasOldIds.get(node)) {
+        throw Problem.badRequest(
+            "nothing was changed: %s still knows ids from before the upgrade, and might drop a record that differs from one of those only in the new field. Apply it once that source has sealed for its \"repeats_within\""
+                .formatted(cluster.nameOf(node)));
       }
     }
   }

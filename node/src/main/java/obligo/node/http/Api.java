@@ -45,7 +45,12 @@ public final class Api {
     paths = new PostPaths(host, directory);
     events =
         new EventPosts(
-            host, ingest, formats, new SourceLeaders(host, directory, peers, forwarding), metrics);
+            host,
+            ingest,
+            formats,
+            new SourceLeaders(host, directory, peers, forwarding),
+            new RefusalNotices(host, peers),
+            metrics);
     Status status = new Status(host, directory, peers);
     Overviews overviews = new Overviews(host, directory, peers, leaders, status);
     var ruleNames = new RuleNames(host, overviews);
@@ -154,8 +159,9 @@ public final class Api {
       }
 
       @Override
-      public void refusedUnread(String target, Request.Sender sender, Problem problem) {
-        events.refusedUnread(target, sender, problem);
+      public void refusedUnread(
+          String target, Request.Sender sender, RequestBody body, Problem problem) {
+        events.refusedUnread(target, sender, body, problem);
       }
     };
   }
@@ -174,7 +180,7 @@ public final class Api {
     for (Operation route : routes) {
       Matcher path = route.path().matcher(request.path());
       if (path.matches() && route.method().equals(method)) {
-        request.tokenInDoubt().ifPresent(token -> events.refusedUnchecked(request.path(), token));
+        request.tokenInDoubt().ifPresent(token -> events.refusedUnchecked(request, token));
         route.access().check(request);
         paths.note(request);
         try {

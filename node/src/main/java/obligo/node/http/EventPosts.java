@@ -2,9 +2,12 @@ package obligo.node.http;
 
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -15,6 +18,7 @@ import obligo.node.host.JournalReplica;
 import obligo.node.host.NodeSource;
 import obligo.node.report.ReportJson;
 import obligo.node.security.Grant;
+import obligo.node.security.Tokens;
 import obligo.sources.LiveSource;
 import obligo.sources.RecordCounts;
 import obligo.sources.RecordJson;
@@ -34,8 +38,8 @@ final class EventPosts {
   /** The header by which a post whose records have no ids is known when it is sent again. */
   static final String KEY = "Idempotency-Key";
 
-  /** Of a post for which there is no room, so much is read to know its records when they return. */
-  private static final int PREFIX_BYTES = 16 << 10;
+  /** How long the start of a refused post is waited for. */
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
 
   private static final Pattern TARGET = Pattern.compile(PATH + "(\\?.*)?");
   private static final String TOO_LARGE =
@@ -47,19 +51,64 @@ final class EventPosts {
   private final Ingest ingest;
   private final RecordFormats formats;
   private final SourceLeaders leaders;
+  private final RefusalNotices notices;
   private final Metrics metrics;
 
   EventPosts(
-      Host host, Ingest ingest, RecordFormats formats, SourceLeaders leaders, Metrics metrics) {
+      Host host,
+      Ingest ingest,
+      RecordFormats formats,
+      SourceLeaders leaders,
+      RefusalNotices notices,
+      Metrics metrics) {
     this.host = host;
     this.ingest = ingest;
     this.formats = formats;
     this.leaders = leaders;
+    this.notices = notices;
     this.metrics = metrics;
   }
 
   void post(Request request, String name) throws IOException {
     int node = nodeWithSource(request.grant(), name);
+    if (RefusalNotices.isOne(request)) {
+      send(
+          notices.hear(request, ingest.requireLead(request, node).source().orElseThrow()), request);
+      return;
+    }
+    try {
+      saveOrForward(request, node);
+    } catch (IOException | RuntimeException refusal) {
+      if (isUnknownToTheLeader(request, refusal)) {
+        var _ = tellOfRefusal(request, node, refusal);
+      }
+      throw refusal;
+    }
+  }
+
+  /**
+   * A leader notes what it refuses for good reason. But whoever has said 503 may have had no
+   * leader, or lost it, and it is the process that answers the writer which knows of all those.
+   */
+  private static boolean isUnknownToTheLeader(Request request, Exception refusal) {
+    int status = statusOf(refusal);
+    return !request.answered()
+        && (request.rawBody().hasFailed() || (status >= 500 && !request.relayed()));
+  }
+
+  private static int statusOf(Exception refusal) {
+    return switch (refusal) {
+      case Problem problem -> problem.status();
+      case BadInput _ -> 400;
+      default -> 500;
+    };
+  }
+
+  private CompletableFuture<?> tellOfRefusal(Request request, int node, Exception refusal) {
+    return notices.tell(node, reasonOf(refusal), salvage(request, node, refusal), request.token());
+  }
+
+  private void saveOrForward(Request request, int node) throws IOException {
     try {
       saveHere(request, node);
     } catch (BadInput bad) {
@@ -77,21 +126,19 @@ final class EventPosts {
   private void forward(Request request, int node, URI redirect) throws IOException {
     try {
       var _ = request.body(Ingest.MAX_BODY_BYTES, TOO_LARGE);
-      if (host.hasJustStoodStill()) {
-        // Its writer may have saved it elsewhere. The leader would take it for a new attempt, or
-        // even for a new post.
-        throw Problem.unavailable("this process has stood still, so the post may be an old one");
+    } catch (Problem noRoom) {
+      if (!request.rawBody().hasFailed()) {
+        // Its writer's next post must not overtake the news.
+        tellOfRefusal(request, node, noRoom).join();
       }
-      leaders.forward(request, node, redirect);
-    } catch (IOException | RuntimeException refusal) {
-      if (refusal instanceof Problem problem && problem.status() == 413) {
-        leaders.tellOfRefusal(
-            node, reasonOf(refusal), request.bodyPrefix(PREFIX_BYTES), request.token());
-      } else {
-        leaders.tellOfRefusal(node, reasonOf(refusal), request.token());
-      }
-      throw refusal;
+      throw noRoom;
     }
+    if (host.hasJustStoodStill()) {
+      // Its writer may have saved it elsewhere. The leader would take it for a new attempt, or
+      // even for a new post.
+      throw Problem.unavailable("this process has stood still, so the post may be an old one");
+    }
+    leaders.forward(request, node, redirect);
   }
 
   private static String reasonOf(Exception refusal) {
@@ -99,26 +146,44 @@ final class EventPosts {
   }
 
   /** Hears of any request that was refused before it could be routed, for want of memory. */
-  void refusedUnread(String target, Request.Sender sender, Problem problem) {
+  void refusedUnread(String target, Request.Sender sender, RequestBody body, Problem problem) {
     Matcher path = TARGET.matcher(target);
-    if (path.matches() && sender.grant().mayWriteAs(path.group(1))) {
-      tellOfRefusal(path.group(1), reasonOf(problem), sender.token());
+    if (path.matches()
+        && !RefusalNotices.isTargetOfOne(target)
+        && sender.grant().mayWriteAs(path.group(1))) {
+      nodeThatTakesPosts(path.group(1))
+          .ifPresent(
+              node -> {
+                body.keepStart();
+                Thread.startVirtualThread(
+                    () -> {
+                      RefusedPost post = salvageStart(body, node);
+                      var _ = notices.tell(node, reasonOf(problem), post, sender.token());
+                    });
+              });
     }
   }
 
   /** Hears of any request whose token cannot be checked, through a fault of this process. */
-  void refusedUnchecked(String target, String token) {
-    Matcher path = TARGET.matcher(target);
-    if (path.matches()) {
-      tellOfRefusal(path.group(1), "a process cannot read its file of tokens", token);
+  void refusedUnchecked(Request request, String token) {
+    Matcher path = TARGET.matcher(request.path());
+    if (path.matches() && !RefusalNotices.isOne(request)) {
+      nodeThatTakesPosts(path.group(1))
+          .ifPresent(
+              node ->
+                  notices.tellUnchecked(
+                      node,
+                      "a process cannot read its file of tokens",
+                      salvageStart(request.rawBody(), node),
+                      token));
     }
   }
 
-  private void tellOfRefusal(String name, String why, String token) {
-    host.cluster().vocabulary().topology().number(name).stream()
+  private OptionalInt nodeThatTakesPosts(String name) {
+    return host.cluster().vocabulary().topology().number(name).stream()
         .filter(
             node -> host.cluster().sources().at(node).filter(it -> !it.isOfATopic()).isPresent())
-        .forEach(node -> leaders.tellOfRefusal(node, why, token));
+        .findAny();
   }
 
   private int nodeWithSource(Grant grant, String name) {
@@ -154,12 +219,14 @@ final class EventPosts {
         List<SourceRecord> records = read(request, node);
         SourceRecord.Id key = key(request, source.source(), records).orElse(null);
         LiveSource.Post post = query.post(records, key, arrival.arrivedMs(), host.clock().nowMs());
-        if (!post.writer().equals(LiveSource.NO_WRITER)) {
-          source.isGranted(post.writer(), post.isLast(), request.revocation());
-        }
-        answer = arrival.save(post);
+        answer = arrival.save(post, Tokens.fingerprint(request.token()));
       } catch (IOException | RuntimeException refusal) {
-        source.refused(sender, reasonOf(refusal), salvage(request, node, refusal));
+        // A post that was cut short may be an old attempt, and gets a notice.
+        boolean isCutShort = request.rawBody().hasFailed();
+        source.refused(
+            sender,
+            reasonOf(refusal),
+            isCutShort ? RefusedPost.unread() : salvage(request, node, refusal));
         if (refusal instanceof Problem problem && problem.status() == 503) {
           // A journal that takes nothing is the deeper cause, which the writer should hear.
           throw journal.whyRefusing().map(Problem::unavailable).orElse(problem);
@@ -224,35 +291,38 @@ final class EventPosts {
 
   /** A shipper may drop a refused post, so the source must know which times it held. */
   private RefusedPost salvage(Request request, int node, Exception refusal) {
-    Source source = host.cluster().sources().at(node).orElseThrow();
-    int status = refusal instanceof Problem problem ? problem.status() : 0;
-    if (source.isExact()
-        || source.isByArrival()
-        || !(refusal instanceof BadInput || List.of(400, 413, 429, 503).contains(status))) {
-      return RefusedPost.unread();
-    }
-    try {
-      byte[] body =
-          (status == 413 || status == 429 ? Optional.<byte[]>empty() : bodyIfThereIsRoom(request))
-              .orElse(request.bodyPrefix(PREFIX_BYTES));
-      RefusedPost post = formats.salvage(request, node, body);
-      if (body.length == PREFIX_BYTES || (body.length > 0 && PostQuery.tellsOfARefusal(request))) {
-        post.addUnreadPart();
-      }
-      // Most writers do send again after a 429, and must not leave a gap then.
-      return status == 429 && !post.isRecognisable() ? RefusedPost.unread() : post;
-    } catch (IOException | Problem unreadable) {
-      refusal.addSuppressed(unreadable);
-      return RefusedPost.unread();
-    }
+    int status = statusOf(refusal);
+    Optional<byte[]> body =
+        status == 413 || status == 429 || !goesByTimes(node)
+            ? Optional.empty()
+            : bodyIfThereIsRoom(request);
+    return body.map(it -> formats.salvage(node, it))
+        .orElseGet(() -> salvageStart(request.rawBody(), node));
   }
 
-  private static Optional<byte[]> bodyIfThereIsRoom(Request request) throws IOException {
+  private RefusedPost salvageStart(RequestBody body, int node) {
+    if (!goesByTimes(node)) {
+      return RefusedPost.unread();
+    }
+    RequestBody.Start start = body.start(PATIENCE);
+    RefusedPost post = formats.salvage(node, start.bytes());
+    if (!start.isWhole()) {
+      post.wasCutShort();
+    }
+    return post;
+  }
+
+  private boolean goesByTimes(int node) {
+    Source source = host.cluster().sources().at(node).orElseThrow();
+    return !source.isExact() && !source.isByArrival();
+  }
+
+  private static Optional<byte[]> bodyIfThereIsRoom(Request request) {
     try {
       byte[] body = request.body(Ingest.MAX_BODY_BYTES, TOO_LARGE);
       request.memory().reserve(RecordJson.heapOfParsers(body));
       return Optional.of(body);
-    } catch (Problem _) {
+    } catch (IOException | Problem _) {
       // Its start will do, and its writer is told of the first refusal.
       return Optional.empty();
     }

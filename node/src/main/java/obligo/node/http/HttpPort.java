@@ -45,7 +45,8 @@ public final class HttpPort implements AutoCloseable {
     void handle(Request request) throws IOException, InterruptedException;
 
     /** Hears, on the event loop, of a request that was refused before it could be handled. */
-    default void refusedUnread(String target, Request.Sender sender, Problem problem) {}
+    default void refusedUnread(
+        String target, Request.Sender sender, RequestBody body, Problem problem) {}
   }
 
   private final HttpLimits limits;
@@ -174,7 +175,7 @@ public final class HttpPort implements AutoCloseable {
       return new Request(head, body, response, tokens, memory);
     } catch (Problem refusal) {
       Request.senderOf(head, tokens)
-          .ifPresent(sender -> handler.refusedUnread(head.uri(), sender, refusal));
+          .ifPresent(sender -> handler.refusedUnread(head.uri(), sender, body, refusal));
       throw refusal;
     }
   }

@@ -17,9 +17,7 @@ import org.jspecify.annotations.Nullable;
 record PostQuery(Source source, Map<String, String> query, String sender) {
   static PostQuery of(Request request, Source source) {
     Map<String, String> query = request.parameters();
-    if (tellsOfARefusal(request)) {
-      throw Problem.badRequest(String.valueOf(query.get(SourceLeaders.REFUSED)));
-    } else if (query.containsKey("seq") && !source.isExact()) {
+    if (query.containsKey("seq") && !source.isExact()) {
       throw Problem.badRequest(
           "only exact writers number their posts. Leave seq= out, or give the source \"exact\": true");
     }
@@ -35,11 +33,6 @@ record PostQuery(Source source, Map<String, String> query, String sender) {
     String given = query.getOrDefault("writer", LiveSource.NO_WRITER);
     return new PostQuery(
         source, query, given.isEmpty() ? request.origin() : Source.writerCalled(given));
-  }
-
-  /** Whether it is only another process's news of a post that it has refused. */
-  static boolean tellsOfARefusal(Request request) {
-    return request.relayed() && request.parameters().containsKey(SourceLeaders.REFUSED);
   }
 
   LiveSource.Post post(

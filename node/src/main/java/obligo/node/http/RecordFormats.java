@@ -73,9 +73,11 @@ final class RecordFormats {
     }
   }
 
-  RefusedPost salvage(Request request, int node, byte[] body) {
-    return schemas.read(
-        request, readers -> format(node, readers.vocabulary()).salvage(body, host.clock().nowMs()));
+  RefusedPost salvage(int node, byte[] body) {
+    Vocabulary known = schemas.heardOf().vocabulary();
+    RefusedPost post = format(node, known).salvage(body, host.clock().nowMs());
+    post.wasReadWith(known.schema().types().size());
+    return post;
   }
 
   @SuppressWarnings("ReferenceEquality") // To compare them is to read every declaration.

@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import obligo.node.security.Grant;
 import obligo.node.security.Tokens;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +45,9 @@ final class Request implements AutoCloseable {
     this.tokens = tokens;
     this.grant = senderOf(head, tokens).map(Sender::grant).orElse(null);
     this.memory = grant == null ? null : new RequestMemory(quota.capacity(), reserveFrom(quota));
+    if (tokenInDoubt().isPresent()) {
+      body.keepStart();
+    }
   }
 
   private static URI parse(String target) {
@@ -124,6 +126,11 @@ final class Request implements AutoCloseable {
     return body.prefix(bytes);
   }
 
+  /** For what must be known of a body that cannot be read whole. */
+  RequestBody rawBody() {
+    return body;
+  }
+
   /** The whole body, for which memory is reserved first. A longer one gets a 413. */
   byte[] body(int maxBytes, String tooLarge) throws IOException {
     if (wholeBody == null) {
@@ -194,13 +201,6 @@ final class Request implements AutoCloseable {
   private static Optional<Grant> lookUp(String token, Tokens tokens) {
     tokens.refresh();
     return tokens.check(token);
-  }
-
-  /** Says at any later time whether its token has been revoked. It keeps nothing else of it. */
-  BooleanSupplier revocation() {
-    String token = token();
-    Tokens known = tokens;
-    return () -> lookUp(token, known).isEmpty() && !known.mayBeGood(token);
   }
 
   /** Its token, if this process cannot tell whether that is good. */

@@ -3,7 +3,9 @@ package obligo.node.http;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,13 @@ final class RequestBody {
   /** Most bodies are smaller, and so arrive without a word between the two threads. */
   static final int READ_AHEAD_BYTES = 64 << 10;
 
+  /** Of a post for which there is no room, so much is read to know its records when they return. */
+  private static final int START_BYTES = 16 << 10;
+
+  /** The first bytes of a body, and whether it has no others. */
+  @SuppressWarnings("ArrayRecordComponent") // These are never compared.
+  record Start(byte[] bytes, boolean isWhole) {}
+
   private final long declaredLength;
   private final Runnable demand;
   private byte[] bytes = {};
@@ -25,6 +34,8 @@ final class RequestBody {
   private int awaited;
   private boolean complete;
   private boolean discarded;
+  private boolean keepsStart;
+  private boolean hasDropped;
   private @Nullable Exception failure;
 
   /** {@code demand} tells the event loop that more is wanted. */
@@ -40,14 +51,16 @@ final class RequestBody {
   synchronized void append(ByteBuf content) {
     int length = content.readableBytes();
     if (discarded) {
-      return;
+      int room = keepsStart ? START_BYTES - size : 0;
+      hasDropped |= length > room;
+      length = Math.min(length, room);
     }
     if (size + length > bytes.length) {
-      resize(Math.max(size + length, nextCapacity()));
+      resize(Math.max(size + length, discarded ? 0 : nextCapacity()));
     }
     content.readBytes(bytes, size, length);
     size += length;
-    if (size >= awaited) {
+    if (size >= awaited || discarded) {
       notifyAll();
     }
   }
@@ -63,10 +76,42 @@ final class RequestBody {
     notifyAll();
   }
 
-  /** Drops what has come and whatever still does. */
+  /** Drops what has come and whatever still does, but for a start that is to be kept. */
   synchronized void discard() {
+    int kept = keepsStart ? Math.min(size, START_BYTES) : 0;
     discarded = true;
-    bytes = new byte[0];
+    hasDropped |= kept < size;
+    bytes = Arrays.copyOf(bytes, kept);
+    size = kept;
+  }
+
+  /** Lets {@link #start} be asked after the request has been refused. */
+  synchronized void keepStart() {
+    keepsStart = true;
+  }
+
+  synchronized boolean hasFailed() {
+    return failure != null;
+  }
+
+  /** Waits no longer than this for it, and gives whatever has come even if the rest never will. */
+  synchronized Start start(Duration patience) {
+    long endNanos = System.nanoTime() + patience.toNanos();
+    awaited = START_BYTES;
+    if (!complete && !discarded && size < START_BYTES) {
+      demand.run();
+    }
+    try {
+      while (!complete && size < START_BYTES && failure == null && System.nanoTime() < endNanos) {
+        TimeUnit.NANOSECONDS.timedWait(this, endNanos - System.nanoTime());
+      }
+    } catch (InterruptedException _) {
+      // What has come so far will do.
+      Thread.currentThread().interrupt();
+    }
+    return new Start(
+        prefix(START_BYTES),
+        declaredLength == 0 || (complete && !hasDropped && size <= START_BYTES));
   }
 
   /** Whether the event loop should stop reading for now. */

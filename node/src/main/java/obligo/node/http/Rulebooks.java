@@ -216,12 +216,14 @@ final class Rulebooks {
       LongSupplier earliest = () -> earliestStart(token);
       new AddedEvents(host.cluster(), earliest, () -> status.glance(token))
           .requireSavedSinceRead(base.ruleSet(), amendment);
-      new AddedFields(
+      var fields =
+          new AddedFields(
               host.cluster(),
               rulebook,
               earliest,
-              () -> status.reports(host.cluster().seats().deployment(), Depth.GLANCE, token))
-          .requireSavedSinceRead(amendment);
+              () -> status.reports(host.cluster().seats().deployment(), Depth.GLANCE, token));
+      fields.requireSavedSinceRead(amendment);
+      fields.requireThatRepeatsCanBeTold(amendment);
     }
     if (difference.changesNothing() || isDryRun) {
       if (base.number() != rulebook.version()) {

@@ -10,6 +10,7 @@ import obligo.node.host.Host;
 import obligo.node.host.JournalReplica;
 import obligo.node.host.NodeSource;
 import obligo.node.report.ReportJson;
+import obligo.node.security.Tokens;
 import obligo.sources.LiveSource;
 import obligo.sources.TopicPosition;
 import obligo.sources.TopicPost;
@@ -128,7 +129,7 @@ record Topics(Host host, Leaders leaders, RecordFormats formats) {
   private static void declareGap(Request request, NodeSource source) throws IOException {
     try (NodeSource.Arrival arrival = source.arrive()) {
       var gap = new LiveSource.Post(LiveSource.NO_WRITER, List.of(), arrival.arrivedMs(), 0, true);
-      if (arrival.save(gap) instanceof NodeSource.NotSaved) {
+      if (arrival.save(gap, Tokens.fingerprint(request.token())) instanceof NodeSource.NotSaved) {
         throw Problem.unavailable("this process has lost the lead, or its journal is slow");
       }
     }

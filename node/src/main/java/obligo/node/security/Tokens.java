@@ -109,6 +109,18 @@ public final class Tokens {
     return complaint().isPresent() || check(token).isPresent();
   }
 
+  /** The start of a token's hash, which may be stored anywhere. */
+  public static long fingerprint(String token) {
+    return HexFormat.fromHexDigitsToLong(hash(token), 0, 2 * Long.BYTES);
+  }
+
+  /** Whether the file, as it is now, can be used and lacks the token with this fingerprint. */
+  public synchronized boolean isRevoked(long fingerprint) {
+    refresh();
+    String start = HexFormat.of().toHexDigits(fingerprint);
+    return complaint().isEmpty() && byHash.keySet().stream().noneMatch(it -> it.startsWith(start));
+  }
+
   private Map<String, Grant> stillListedIn(String text) {
     Set<String> lines = text.lines().collect(Collectors.toSet());
     return byHash.entrySet().stream()

@@ -41,7 +41,8 @@ class OriginCallsTest {
               asked.add(peer);
               return new CompletableFuture<>();
             },
-            new ProcessWatch("b", List::of, _ -> new CompletableFuture<>(), _ -> {}, () -> 0));
+            new ProcessWatch("b", List::of, _ -> new CompletableFuture<>(), _ -> {}, () -> 0),
+            _ -> false);
     var calls = new OriginCalls(time, List.of("a", "c"), List.of("a", "b"));
 
     assertThat(calls.mayHaveLostItsSite(2_000_000)).isFalse();

@@ -6,10 +6,15 @@ import static obligo.node.host.VirtualTime.START_MS;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -33,6 +38,7 @@ import obligo.sources.Sources;
 import obligo.sources.TopicPosition;
 import obligo.sources.TopicPost;
 import obligo.sources.TopicRecords;
+import obligo.sources.UntoldRefusals;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,10 +87,20 @@ final class SimulatedCluster {
   final Source source;
   final SimulatedJournal journal;
 
+  /** Later leaders' two peers, if those share a site. */
+  List<String> pair = List.of();
+
   private final IOException noAnswer = new IOException("no answer");
   private final VirtualTime time;
   private final RecordJson json;
   private final List<Server> processes;
+  private final Set<Long> revokedTokens = new HashSet<>();
+  private final Map<String, Long> movedMs = new HashMap<>();
+  private final Map<String, Long> newTokens = new HashMap<>();
+
+  /** The attempts to which a running process has said 503. */
+  private final Set<Request> refused = Collections.newSetFromMap(new IdentityHashMap<>());
+
   private @Nullable Leader leader;
   private long clockErrorMs;
   private long restoredMs;
@@ -137,7 +153,29 @@ final class SimulatedCluster {
 
   /** The reply may never come. */
   void send(int process, Request request, Consumer<Reply> reply) {
-    time.after(time.between(1, 5), () -> processes.get(process).receive(request, null, reply));
+    refused.remove(request);
+    time.after(time.between(1, 5), () -> processes.get(process).serve(request, reply));
+  }
+
+  boolean hasRefused(Request request) {
+    return refused.contains(request);
+  }
+
+  /** The writer gets a new token only after so long. */
+  void revokeTokenOf(String writer, long ms) {
+    long token = tokenOf(writer);
+    revokedTokens.add(token);
+    time.after(ms, () -> newTokens.put(writer, token + (1L << 32)));
+  }
+
+  private long tokenOf(String writer) {
+    return newTokens.getOrDefault(writer, (long) writer.hashCode());
+  }
+
+  private RefusedPost salvage(Request request, long nowMs) {
+    return source.isExact() || source.isByArrival()
+        ? RefusedPost.unread()
+        : json.salvage(request.body.getBytes(UTF_8), nowMs);
   }
 
   /** The reply is empty if the post is not known to be saved. */
@@ -185,12 +223,22 @@ final class SimulatedCluster {
     restoredMs = START_MS + time.nowMs() + ms;
   }
 
+  /** That replica begins with an empty folder. */
+  void move(String peer) {
+    movedMs.put(peer, START_MS + time.nowMs());
+  }
+
   /** Another replica says whether its folder is a copy that began after a time. */
   private CompletableFuture<byte[]> answerAboutOrigin(String peer, int tag, byte[] request) {
     var in = new ByteReader(request);
     var _ = in.readVarint();
+    long sinceMs = in.readVarint();
     FolderOrigin.Kind kind =
-        in.readVarint() < restoredMs ? FolderOrigin.Kind.COPY : FolderOrigin.Kind.KEPT;
+        sinceMs < restoredMs
+            ? FolderOrigin.Kind.COPY
+            : sinceMs < movedMs.getOrDefault(peer, 0L)
+                ? FolderOrigin.Kind.NEW
+                : FolderOrigin.Kind.KEPT;
     if (kind == FolderOrigin.Kind.COPY) {
       restoreSeenMs = Math.max(restoreSeenMs, time.nowMs() + Math.max(0, clockErrorMs));
     }
@@ -255,6 +303,8 @@ final class SimulatedCluster {
     AgreedClock clock;
     RelayWatch relays;
     ProcessWatch watch;
+    UntoldRefusals untold;
+    boolean isTelling;
     boolean isDead;
     private long silentFromMs;
     private long silentUntilMs;
@@ -266,6 +316,7 @@ final class SimulatedCluster {
 
     private void start() {
       isDead = false;
+      untold = new UntoldRefusals(4096);
       clock =
           new AgreedClock(
               List.of(),
@@ -287,6 +338,46 @@ final class SimulatedCluster {
     void tick() {
       clock.tend();
       watch.tick();
+      tellOfRefusals();
+    }
+
+    void serve(Request request, Consumer<Reply> reply) {
+      if (revokedTokens.contains(tokenOf(request.writer))) {
+        reply.accept(Reply.TRY_AGAIN);
+        return;
+      }
+      receive(
+          request,
+          null,
+          it -> {
+            if (it.equals(Reply.TRY_AGAIN) && !isDead) {
+              refused.add(request);
+              untold.add("it said 503", salvage(request, clock.nowMs()));
+              tellOfRefusals();
+            }
+            reply.accept(it);
+          });
+    }
+
+    private void tellOfRefusals() {
+      if (isTelling || untold.isEmpty()) {
+        return;
+      }
+      UntoldRefusals.Notice notice = untold.next().orElseThrow();
+      if (leader != null && leader.process.runs() && !leader.log.isOver()) {
+        isTelling = true;
+        var answer = new CompletableFuture<NodeSource.Answer>();
+        List<RefusedPost> posts = UntoldRefusals.Notice.parse(notice.body(), Long.MAX_VALUE);
+        leader.term.refusedEarlier(notice.why(), posts, answer);
+        var _ =
+            answer.thenAccept(
+                it -> {
+                  isTelling = false;
+                  if (it instanceof NodeSource.Saved) {
+                    untold.told(notice);
+                  }
+                });
+      }
     }
 
     void fallSilent(long ms) {
@@ -318,12 +409,7 @@ final class SimulatedCluster {
         whenAwake(() -> receive(request, relay, reply));
       } else if (leader != null && leader.process == this) {
         leader.take(request, relay, it -> whenAwake(() -> reply.accept(it)));
-      } else if (leader == null || relay != null) {
-        reply.accept(Reply.TRY_AGAIN);
-      } else if (watch.hasJustStoodStill()) {
-        Leader told = leader;
-        told.process.whenAwake(
-            () -> told.refused(LiveSource.NO_WRITER, "it has stood still", RefusedPost.unread()));
+      } else if (leader == null || relay != null || watch.hasJustStoodStill()) {
         reply.accept(Reply.TRY_AGAIN);
       } else {
         Server target = leader.process;
@@ -348,8 +434,9 @@ final class SimulatedCluster {
               process.clock,
               Optional.empty(),
               SimulatedCluster.this::answerAboutOrigin,
-              process.watch);
-      var origins = new OriginCalls(clock, List.of("peer"), List.of());
+              process.watch,
+              revokedTokens::contains);
+      var origins = new OriginCalls(clock, pair.isEmpty() ? List.of("peer") : pair, pair);
       term = new SourceTerm(log, new HealthyMonitor(), this::context, clock, origins);
       try {
         term.begin();
@@ -401,7 +488,7 @@ final class SimulatedCluster {
       }
       unansweredSinceMs.add(arrivedMs);
       var answer = new CompletableFuture<NodeSource.Answer>();
-      term.save(post, answer);
+      term.saveWithToken(post, tokenOf(request.writer), answer);
       var _ =
           answer.thenAccept(
               it -> time.after(0, () -> process.whenAwake(() -> answer(it, arrivedMs, reply))));
@@ -438,12 +525,6 @@ final class SimulatedCluster {
               ? null
               : SourceRecord.Id.ofPost(request.key, body, SECRET),
           isNumbered ? new LiveSource.Numbered(request.seq, untilMs * 1_000_000) : null);
-    }
-
-    private RefusedPost salvage(Request request, long nowMs) {
-      return source.isExact() || source.isByArrival()
-          ? RefusedPost.unread()
-          : json.salvage(request.body.getBytes(UTF_8), nowMs);
     }
   }
 

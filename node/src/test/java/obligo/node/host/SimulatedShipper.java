@@ -28,6 +28,12 @@ final class SimulatedShipper extends SimulatedWriter {
 
   private record Delivery(Request corrected, List<Sale> sales, long firstTriedMs) {}
 
+  /** It gives a post up once a process has said 503. */
+  boolean dropsRefusedPosts;
+
+  /** Its next post has a bad line with the time of a good one, which it will leave out. */
+  boolean hasABadTwin;
+
   private final Habits habits;
   private final long disorderMs;
   private final Deque<Chunk> waiting = new ArrayDeque<>();
@@ -51,11 +57,11 @@ final class SimulatedShipper extends SimulatedWriter {
   }
 
   /** Only a long hole in the times of a steady writer shows this, and {@code until} makes none. */
-  void dropAllFor(long ms, boolean wasSteady) {
+  void dropAllFor(long ms, boolean wasSteady, long heldMs) {
     dropsUntilMs = Math.max(dropsUntilMs, time.nowMs() + ms);
     long longHoleMs =
         Math.max(10_000, 11 * (habits.periodMs + disorderMs)) + habits.periodMs + disorderMs;
-    dropsUnnoticed = !wasSteady || habits.isSeldom || !habits.ticks || ms < longHoleMs;
+    dropsUnnoticed = !wasSteady || habits.isSeldom || !habits.ticks || ms - heldMs < longHoleMs;
   }
 
   private void flush() {
@@ -95,9 +101,20 @@ final class SimulatedShipper extends SimulatedWriter {
               cluster.source.shape().id() == null && !sales.isEmpty() ? name + "-" + ++posts : "");
       if (!post.body().isEmpty() || post.untilMs() > 0) {
         underWay++;
-        deliver(perhapsSpoilt(post), new Delivery(post, sales, time.nowMs()));
+        deliver(
+            hasABadTwin && !sales.isEmpty() ? withABadTwin(post, sales) : perhapsSpoilt(post),
+            new Delivery(post, sales, time.nowMs()));
       }
     }
+  }
+
+  private Request withABadTwin(Request post, List<Sale> good) {
+    hasABadTwin = false;
+    var twin = new Sale(rank * NUMBERS + sales.size(), good.getFirst().timeMs);
+    sales.add(twin);
+    String bad = line("sale", twin.n, twin.timeMs).replace("type", "kind");
+    String body = time.oneIn(2) ? bad + post.body() : post.body() + bad;
+    return new Request(name, body, 0, 0, false, post.key());
   }
 
   private void deliver(Request sent, Delivery delivery) {
@@ -110,7 +127,9 @@ final class SimulatedShipper extends SimulatedWriter {
         reply -> {
           boolean isSaved = reply.equals(Reply.SAVED);
           boolean isBad = reply.equals(Reply.BAD);
-          if (isSaved || (isBad && habits.dropsBadPosts)) {
+          boolean isDropped =
+              isBad ? habits.dropsBadPosts : dropsRefusedPosts && cluster.hasRefused(sent);
+          if (isSaved || isDropped) {
             delivery.sales.forEach(sale -> sale.acknowledgedMs = isSaved ? time.nowMs() : 0);
             underWay--;
             ship();

@@ -38,7 +38,7 @@ abstract class SimulatedWriter {
   }
 
   /** Each writer's sales are numbered from its rank times this. */
-  private static final long NUMBERS = 1_000_000;
+  static final long NUMBERS = 1_000_000;
 
   final int rank;
   final String name;

@@ -48,11 +48,20 @@ final class SourceSimulation {
     STOP_THE_CONNECTOR
   }
 
+  /** Ways in which a writer loses posts for good, or is locked out, and a process sees it. */
+  enum Loss {
+    A_HOLE_ACROSS_A_FAILOVER,
+    POSTS_THAT_GOT_503,
+    A_BAD_LINE_THAT_SHARES_ITS_TIME,
+    A_TOKEN_REVOKED_AFTER_A_FAILOVER
+  }
+
   /** A source must have caught up so long after the last fault. */
   private static final long RECOVERY_MS = 400_000;
 
   private final VirtualTime time;
   private final Kind kind;
+  private final Optional<Loss> loss;
   private final SimulatedCluster cluster;
   private final Optional<SimulatedTopic> topic;
   private final List<SimulatedWriter> writers = new ArrayList<>();
@@ -65,9 +74,11 @@ final class SourceSimulation {
   private long givenUpUntilMs;
   private long mostClockErrorMs;
 
-  SourceSimulation(long seed) {
+  /** With a loss, that takes the place of the faults. */
+  SourceSimulation(long seed, Optional<Loss> loss) {
+    this.loss = loss;
     time = new VirtualTime(new SplittableRandom(seed));
-    kind = time.oneOf(Kind.values());
+    kind = loss.map(this::kindFor).orElseGet(() -> time.oneOf(Kind.values()));
     int count = (int) time.between(1, 3);
     String settings = settings(count);
     time.tell(settings);
@@ -84,6 +95,12 @@ final class SourceSimulation {
             case TOPIC, TOPIC_THAT_CUTS -> topic.orElseThrow().addPartition();
           });
     }
+  }
+
+  private Kind kindFor(Loss chosen) {
+    return chosen == Loss.A_TOKEN_REVOKED_AFTER_A_FAILOVER
+        ? Kind.ARRIVAL
+        : time.oneOf(Kind.NAMED, Kind.ANY);
   }
 
   Kind kind() {
@@ -125,7 +142,9 @@ final class SourceSimulation {
   /** Gives the first invariant that is broken, if any, as an {@link AssertionError}. */
   void run() {
     time.runFor(warmUpMs);
-    long faults = time.oneIn(8) ? 0 : time.between(1, kind == Kind.EXACT ? 8 : 3);
+    loss.ifPresent(this::suffer);
+    long faults =
+        loss.isPresent() || time.oneIn(8) ? 0 : time.between(1, kind == Kind.EXACT ? 8 : 3);
     for (long left = faults; left > 0; left--) {
       cause(time.oneOf(Stream.of(Fault.values()).filter(this::isSurvivable).toArray(Fault[]::new)));
       time.runFor(time.oneOf(time.between(0, 2000), time.between(0, 20_000)));
@@ -148,7 +167,7 @@ final class SourceSimulation {
     } else {
       oracle.eachSealedEpochHasJustItsRecords();
     }
-    if (kind == Kind.EXACT || faults == 0) {
+    if (kind == Kind.EXACT || (faults == 0 && loss.isEmpty())) {
       oracle.theOnlyGapsAreDeclared(Math.max(givenUpUntilMs, cluster.lostAtRestoreUntilMs()));
     }
     if (sealedMs < endMs) {
@@ -175,8 +194,8 @@ final class SourceSimulation {
         time.after(Math.min(ms, 1200), () -> writer.cutOffFor(time.oneIn(2) ? 0 : ms - 1200));
       }
       case DROP_POSTS -> {
-        ((SimulatedShipper) writer).dropAllFor(ms, /* wasSteady= */ time.nowMs() == warmUpMs);
-        // Another fault could pass for the reason of the hole.
+        ((SimulatedShipper) writer).dropAllFor(ms, /* wasSteady= */ time.nowMs() == warmUpMs, 0);
+        // A long outage could pass for the reason of the hole. A Loss has a short one.
         time.runFor(ms + 2000);
       }
       case SPOIL_A_LINE -> writer.hasABadLine = true;
@@ -205,6 +224,31 @@ final class SourceSimulation {
         mostClockErrorMs = Math.max(mostClockErrorMs, errorMs);
         cluster.setClocks(errorMs);
         time.after(ms, () -> cluster.setClocks(0));
+      }
+    }
+  }
+
+  private void suffer(Loss chosen) {
+    var writer = (SimulatedShipper) writers.getFirst();
+    long ms = time.between(15_000, 90_000);
+    time.tell("%s (at process %d) for %d ms".formatted(chosen, writer.process(), ms));
+    allIsWellMs = time.nowMs() + ms;
+    switch (chosen) {
+      case A_HOLE_ACROSS_A_FAILOVER -> {
+        // The leader's death may hold the source for a retry, and so may its silence.
+        writer.dropAllFor(ms, /* wasSteady= */ true, cluster.source.timing().retryMs() + 3000);
+        time.runFor(time.between(100, ms));
+        cluster.kill(cluster.leadersNumber(), 1000);
+      }
+      case POSTS_THAT_GOT_503 -> {
+        writers.forEach(it -> ((SimulatedShipper) it).dropsRefusedPosts = true);
+        cause(
+            time.oneOf(Fault.KILL_THE_LEADER, Fault.PAUSE_A_WRITERS_PROCESS, Fault.FILL_THE_DISK));
+      }
+      case A_BAD_LINE_THAT_SHARES_ITS_TIME -> writer.hasABadTwin = true;
+      case A_TOKEN_REVOKED_AFTER_A_FAILOVER -> {
+        cluster.kill(cluster.leadersNumber(), 1000);
+        cluster.revokeTokenOf(writer.name, ms);
       }
     }
   }

@@ -9,7 +9,10 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import obligo.node.host.SourceSimulation.Loss;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** To search further, give {@code -Dsources.seeds=20000} or {@code -Dsources.seed=4711}. */
 class SourceSimulatorTest {
@@ -19,21 +22,31 @@ class SourceSimulatorTest {
 
   @Test
   void sealedEpochsAreTheSortedRecordsUnderFaults() {
+    search(Optional.empty(), 300);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aLossThatAProcessHasSeenIsNeverSealedOver(Loss loss) {
+    search(Optional.of(loss), 40);
+  }
+
+  private static void search(Optional<Loss> loss, long seeds) {
     Long only = Long.getLong("sources.seed");
     long first = only == null ? 1 : only;
-    long count = Long.getLong("sources.seeds", only == null ? 300 : 1);
+    long count = Long.getLong("sources.seeds", only == null ? seeds : 1);
     Map<String, List<Failure>> failures =
         LongStream.range(first, first + count)
             .parallel()
-            .mapToObj(SourceSimulatorTest::failureOf)
+            .mapToObj(seed -> failureOf(seed, loss))
             .flatMap(Optional::stream)
             .collect(Collectors.groupingBy(Failure::kind, TreeMap::new, Collectors.toList()));
 
     assertThat(failures).withFailMessage(() -> report(failures)).isEmpty();
   }
 
-  private static Optional<Failure> failureOf(long seed) {
-    var simulation = new SourceSimulation(seed);
+  private static Optional<Failure> failureOf(long seed, Optional<Loss> loss) {
+    var simulation = new SourceSimulation(seed, loss);
     try {
       simulation.run();
       return Optional.empty();

@@ -66,6 +66,7 @@ class LookTest {
             List.of(),
             List.of(),
             Map.of(),
+            false,
             List.of());
     var lead =
         new ProcessReport.Lead(

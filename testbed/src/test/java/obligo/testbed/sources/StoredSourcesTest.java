@@ -1,6 +1,7 @@
 package obligo.testbed.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -100,6 +101,12 @@ class StoredSourcesTest {
           root.resolve("cluster/workload/kafka.properties"), broker.properties(Broker.PASSWORD));
       cluster.reopen();
       cluster.start("m1", "m2", "m3");
+      // An id of the bank's is still known, since its epoch is open.
+      if (sample.compareTo("level-8") < 0) {
+        assertThatThrownBy(() -> tryANewField(cluster)).hasMessageContaining("still knows ids");
+      } else {
+        tryANewField(cluster);
+      }
       produce(broker, record("paid", 3, 100), record("heartbeat", 0, 400));
       post(cluster, record("heartbeat", 0, 400));
 
@@ -112,6 +119,15 @@ class StoredSourcesTest {
       cluster.assertLogBecomes(outcomes);
       assertThat(awaitSink(broker, 4)).containsExactlyInAnyOrderElementsOf(outcomes);
     }
+  }
+
+  private static void tryANewField(SampledCluster cluster) throws Exception {
+    cluster.post(
+        "/v1/rules",
+        """
+        {"base": 1, "dry_run": true, "topology": {"nodes": ["till", "bank"]}, "files": [{"name": "rules.obl",
+         "text": "event sale(id: int)\\nevent paid(id: int, fee: int?)\\nrule sale_paid on s: sale at till expect eventually[0,5m] paid(id == s.id) at bank"}]}
+        """);
   }
 
   private static void keepForEver(Broker broker) throws Exception {

@@ -1,0 +1,57 @@
+package obligo.node.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import obligo.model.Batch;
+import obligo.node.host.SimulatedCluster.Request;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SourceTermTest {
+  private static final String TIMED =
+      "'from': 'http', 'time': '/ts', 'unit': 'ms', 'lateness': '1s'";
+
+  private final VirtualTime time = new VirtualTime(new SplittableRandom(1));
+
+  private void sayIdle(SimulatedCluster cluster) {
+    cluster.send(0, new Request("w", "", 0, time.nowMs(), false, ""), _ -> {});
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoSeatsOfOneSiteLeaveAGapOnlyIfTheyAreReplacedAtOnce(boolean isInTurn) {
+    var cluster = new SimulatedCluster(time, TIMED + ", 'writers': ['w']");
+    cluster.pair = List.of("one", "other");
+    cluster.killAll(100);
+    time.runFor(5_000);
+    sayIdle(cluster);
+    time.runFor(30_000);
+    cluster.move("one");
+    time.runFor(isInTurn ? 3_000 : 0);
+    cluster.move("other");
+    cluster.killAll(100);
+    time.runFor(30_000);
+    sayIdle(cluster);
+    time.runFor(30_000);
+
+    assertThat(cluster.sealedUntilMs()).isGreaterThan(60_000);
+    assertThat(cluster.journal.batches)
+        .filteredOn(it -> it.end() == Batch.End.GAP && it.through() > cluster.epochAt(20_000))
+        .matches(gaps -> gaps.isEmpty() == isInTurn);
+  }
+
+  @Test
+  void anIdleSourceOfAnyIsOnTimeAfterAStopWithNoReboot() {
+    var cluster = new SimulatedCluster(time, TIMED + ", 'writers': 'any'");
+    time.runFor(5_000);
+    sayIdle(cluster);
+    time.runFor(20_000);
+    cluster.killAll(300_000);
+    time.runFor(400_000);
+
+    assertThat(cluster.sealedUntilMs()).isGreaterThan(time.nowMs() - 2_000);
+  }
+}

@@ -1,0 +1,176 @@
+package obligo.sources;
+
+import static obligo.sources.DoubtsTest.steady;
+import static obligo.sources.DoubtsTest.tickUntil;
+import static obligo.sources.TestNode.record;
+import static obligo.sources.TestNode.sale;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A post that is lost for good is a gap if any process has seen a sign of it. */
+class DroppedPostsTest {
+  private static final List<String> KINDS =
+      List.of("'lateness': '2s', 'writers': ['a']", "'lateness': '2s', 'writers': 'any'");
+  private static final String NO_TYPE = "{'ts': %d}\n".formatted(Shop.NOON_MS + 30_000);
+
+  private final UntoldRefusals untold = new UntoldRefusals(8);
+
+  /** In the second case, neither leader alone sees a silence that is long enough. */
+  @ParameterizedTest
+  @CsvSource({"30000, 70000", "38000, 56000", "65000, 70000"})
+  void aHoleIsAGapWheneverTheLeaderChanges(long failoverMs, long backMs) {
+    for (String members : KINDS) {
+      TestNode node = steady(members);
+      node.runUntil(failoverMs);
+      node.failOverFor(0);
+      node.runUntil(backMs - 1_000);
+      tickUntil(node, 120_000);
+      assertThat(node.gaps()).as(members).startsWith(28_000L).endsWith(backMs + 2_000);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {27_000, 28_000, 35_000})
+  void aFailoverThatAWriterDoesNotNoticeEndsNoRun(long failoverMs) {
+    for (String members : KINDS) {
+      var node = new TestNode(members);
+      node.runUntil(20_000);
+      tickUntil(node, failoverMs);
+      node.failOverFor(0);
+      tickUntil(node, 36_000);
+      node.runUntil(70_000);
+      tickUntil(node, 120_000);
+      assertThat(node.gaps()).as(members).contains(50_000L);
+    }
+  }
+
+  @Test
+  void aFurtherHoleAfterAFailoverIsAGapToo() {
+    TestNode node = steady(KINDS.getFirst());
+    node.runUntil(70_000);
+    node.post("a", record("tick", 0, 50_000));
+    node.failOverFor(0);
+    node.post("a", record("tick", 0, 70_000));
+    tickUntil(node, 120_000);
+    assertThat(node.gaps()).contains(60_000L);
+  }
+
+  @Test
+  void aWriterThatStandsStillThroughFailoversLeavesNoGap() {
+    for (String members : KINDS) {
+      TestNode node = steady(members);
+      node.failOverFor(20_000);
+      node.runUntil(55_000);
+      node.failOverFor(3_000);
+      node.post("a", record("tick", 0, 30_500));
+      node.runUntil(66_000);
+      tickUntil(node, 120_000);
+      assertThat(node.gaps()).as(members).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"before", "after", "half", "never"})
+  void aPostThatAnotherProcessRefusedIsAGapUnlessItIsSaved(String when) {
+    for (String members : KINDS) {
+      TestNode node = steady(members);
+      String lines = sale(1, 30_100) + sale(2, 30_250);
+      untold.add("no leader", node.salvage(lines));
+      node.post("a", when.equals("before") ? lines : when.equals("half") ? sale(1, 30_100) : "");
+      node.failOverFor(1_000);
+      node.hear(untold);
+      node.failOverFor(0);
+      node.post("a", when.equals("after") ? lines : "");
+      tickUntil(node, 60_000);
+      assertThat(node.gaps())
+          .as(members)
+          .isEqualTo(
+              List.of("before", "after").contains(when) ? List.of() : List.of(30_100L, 30_200L));
+    }
+  }
+
+  @Test
+  void theStartOfAnOldAttemptLeavesNoGap() {
+    TestNode node = steady(KINDS.getFirst());
+    node.post("a", sale(1, 30_000) + sale(2, 30_000));
+    tickUntil(node, 50_000);
+    RefusedPost start = node.salvage(sale(1, 30_000) + sale(2, 30_000).substring(0, 20));
+    start.wasCutShort();
+    untold.add("it was cut short", start);
+    node.hear(untold);
+    tickUntil(node, 80_000);
+    assertThat(node.gaps()).isEmpty();
+  }
+
+  @Test
+  void aRecordOfATypeThatOnlyTheLeaderKnewIsNotTakenForNothing() {
+    TestNode node = steady(KINDS.getFirst());
+    RefusedPost post = node.salvage(record("new", 1, 30_000));
+    post.wasReadWith(node.newest.types().size() - 1);
+    untold.add("no leader", post);
+    node.hear(untold);
+    tickUntil(node, 60_000);
+    assertThat(node.gaps()).contains(30_000L);
+  }
+
+  @Test
+  void moreThanAProcessCanKeepAreStillGaps() {
+    TestNode node = steady(KINDS.getFirst());
+    IntStream.range(0, 20).forEach(n -> untold.add("no", node.salvage(sale(n, 30_000 + 100L * n))));
+    node.hear(untold);
+    tickUntil(node, 60_000);
+    assertThat(node.gaps()).hasSize(20).startsWith(30_000L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noOtherRecordOfItsTimeStandsInForABadLine(boolean isCorrected) {
+    TestNode node = steady(KINDS.getFirst());
+    node.refuse("a", sale(1, 30_000) + NO_TYPE + sale(2, 30_000));
+    node.post(
+        "a",
+        sale(1, 30_000) + (isCorrected ? sale(3, 30_000) : "") + sale(2, 30_000) + sale(4, 30_000));
+    node.post("a", sale(5, 30_000));
+    tickUntil(node, 60_000);
+    assertThat(node.gaps()).isEqualTo(isCorrected ? List.of() : List.of(30_000L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRecordWithABadTimeThatIsLeftOutIsAGap(boolean isCorrected) {
+    TestNode node = steady(KINDS.getFirst());
+    node.refuse("a", "{'type': 'sale', 'n': 1, 'ts': 'noon'}\n" + sale(2, 30_000));
+    node.post("a", (isCorrected ? sale(1, 29_500) : "") + sale(2, 30_000));
+    tickUntil(node, 60_000);
+    assertThat(node.gaps().contains(29_500L)).isEqualTo(!isCorrected);
+  }
+
+  @Test
+  void theRecordsAfterABadOneInAListAreDoubtedToo() {
+    TestNode node = steady(KINDS.getFirst());
+    node.runUntil(31_000);
+    node.refuse("a", "[%s,%s]".formatted(NO_TYPE.strip(), sale(1, 30_900).strip()));
+    tickUntil(node, 60_000);
+    assertThat(node.gaps()).contains(30_900L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40000, true", "200000, false"})
+  void byArrivalATokenThatIsRevokedAfterAFailoverIsAGap(long revokedMs, boolean isLately) {
+    var node = new TestNode("'time': 'arrival'");
+    node.postWithToken("a", 7, sale(1, 0));
+    node.runUntil(20_000);
+    node.failOverFor(0);
+    node.revoke(8);
+    node.runUntil(revokedMs);
+    node.revoke(7);
+    node.runUntil(300_000);
+    assertThat(node.gaps().contains(290_000L)).isEqualTo(isLately);
+  }
+}
