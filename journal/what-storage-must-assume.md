@@ -18,7 +18,7 @@ Tests: `RecoveryBarrierTest` (`give-up-on-dead`, `two-bad-disks`), `TooManyFault
 ## A site with most of the copies
 
 A set that has two of its three seats in one site must go on while the third is away. Then all that holds a new entry is in that site. If the site is destroyed, no process elsewhere can tell that run from one in which the entry had other content. So nobody can give its verdicts, or serve them again.
-With fewer than three sites, some site has two seats. `--journal replicated` chooses that on purpose, to acknowledge without waiting for another site. What a surviving copy does have [is judged, though not all of it](bugs/a-surviving-copy-stranded-its-unsealed-events.md#still-open).
+With fewer than three sites, some site has two seats. `--journal replicated` chooses that on purpose, to acknowledge without waiting for another site. What a surviving copy does have [is judged](bugs/a-surviving-copy-stranded-its-unsealed-events.md#all-that-it-has), but for [one case](bugs/a-surviving-copy-stranded-its-unsealed-events.md#still-open).
 
 That `move` [cannot spread every old log](bugs/w52-a-lost-site.md#still-open) over three sites is not covered by this, and stays a known issue.
 
@@ -32,7 +32,16 @@ Let an instance be decidable from the saved events, and let all three copies of 
 Nothing that is left differs. To log it repeats a verdict in the first run, and not to log it leaves one missing in the second. So exactly one verdict (V4, V5) cannot be kept. `accept-loss` chooses to leave some out, below a cut.
 The cut must lie above all that may have been judged. If the control log and the journals are lost too, nothing is left that bounds this. A ledger that sends an epoch then is either repeating one that was judged, or sending a backlog that was not, and any cut is wrong for one of them.
 
-**Not shown to be the least.** An instance that the saved events could not yet have decided had no verdict, and could be kept. [One attempt](rare-faults-of-storage.md#attempts-that-failed) halted its nodes. The sound parts of a damaged file of verdicts are given up too, since [nothing ties them to this history](bugs/w57-a-torn-copy.md#a-list-that-no-replica-has).
+**Not the least.** Three things are given up.
+
+| what | must it be? |
+| --- | --- |
+| instances that the saved events decide by the time of `accept-loss`, of epochs that were granted | yes, unless a process still remembers how far the partition had come. It may have logged its whole grant, which reaches 5 s ahead, while it was cut off from the control log |
+| instances that the saved events do not yet decide, which are those with distant deadlines | no. They had no verdict, and their owners' stores have their rows |
+| the sound parts of a file of verdicts that every replica has damaged | not in every format. In this one [nothing ties them to this history](bugs/w57-a-torn-copy.md#a-list-that-no-replica-has) |
+
+For the second, [one attempt](rare-faults-of-storage.md#attempts-that-failed) kept what an old copy of the partition had open, and halted its nodes. A design that has not been built: the owner puts every row of its store back on the log's shelf, since a row goes only once its verdict is logged. It then judges them against the epochs that had ended at `accept-loss`, and takes off the shelf, with no verdict, those that these decide.
+That needs two new kinds of record, and an owner that can say when it has judged every row through an epoch. Today it judges a row only when news or a deadline wakes it, and a row that it overlooked would get a second verdict.
 
 Tests: `AcceptedLossTest` (`accepted-cut`, `judged-twice`), `ArchiveTest` (`W57-rest`).
 

@@ -28,7 +28,7 @@ An event that the survivor had sealed, and that the verdict log had not heard of
 | **the stand-in reads those epochs from the survivor** | chosen, and the only one that was built. The log and the engine do not change |
 
 The survivor cannot tell what is committed, above all after a restart. It need not: its successors begin empty, so the barrier lets only it win, and its whole log will be committed. An epoch that it has only in part is judged as far as it goes, and ends as a gap, as the successor will end it.
-A stand-in takes 2 MiB, and leaves more to a fresh one. Instances that are open at such a point become `undecided`, as do those that the lost leader had open. The loss is recorded only afterwards, so no later stand-in needs the survivor.
+At first a stand-in took 2 MiB, and left more to a fresh one.
 
 **Tests.** `LostSiteTest.soIsOneThatItHadSealedBeforeTheLogHeardOfIt` was marked, and passes unchanged. `soAreALedgersEventsOfSeveralPagesAndOfAnOpenEpoch` is new.
 
@@ -40,7 +40,26 @@ A stand-in takes 2 MiB, and leaves more to a fresh one. Instances that are open 
 
 **Fix.** The survivor's page always has its close, and the stand-in records that before it takes the page. `LostSiteTest.aCloseThatOnlyASurvivingCopyHasIsKept` shows it, and `JournalTest` has a close whose epochs are all logged.
 
+## All that it has
+
+A stand-in read the survivor only from the first epoch that the log lacked, and took all before that for a gap. So an instance was `undecided` if it was open at the loss or at the end of a page, looked back into those epochs, or read a state. So was every stored instance, though the survivor had its row.
+
+| option | why or why not |
+| --- | --- |
+| let the survivor lead alone, and save the gap itself | it would leave nothing over. But Ratis must then change its members twice, and the barrier, the ledgers and the sources must all learn of a set of one |
+| run the stand-in at the survivor | it would read from its own disk. But routes, leases and the hand-over all go by the partition's seats |
+| read the survivor's rows from afar, with the changes in the heap | a round trip between sites for each row, and a deletion in the heap for each instance |
+| **start the stand-in as a successor of that copy would start** | chosen, and the only one that was built. It has the copy's first epoch, checkpoint and late events, reads epochs as it needs them, and copies the rows to its own disk. The engine does not change, since it already allows for a store that is old |
+
+The survivor answers from a second `JournalMachine`, which has taken its whole log. That indexes the epochs that a restarted replica has not applied, and gives the commits that its store lacks. A stand-in keeps four pages of about 1 MiB, so nothing replaces it when it has read one.
+
+**Tests.** `LostSiteTest.aSurvivingCopyDecidesWhatWasOpenOrStoredAndWhatLooksBack`, and `ReplicatedStateStoreTest.theOnlyReplicaThatIsLeftGivesAStandInEveryRow`.
+
+**Cost.** Every stand-in now needs the survivor, and not only the first. What needs the node waits until the store is copied, which has not been timed for a large one. If that store is damaged too, it waits until the site is replaced.
+
 ## Still open
 
-A stand-in reads the survivor only from the first epoch that the log lacks, and takes all before it for a gap. So an instance that was open at the loss or at the end of a page, or that looks back into those epochs, is `undecided` though the survivor has its events. This is by reading, and has no marked test.
+What a stand-in hears for stored instances is only on its own disk. The next stand-in, or the node's successor, begins with the survivor's rows and asks again. If the other journals have been trimmed meanwhile, that time is a gap to it. Such an instance can still be decided by a later event, but not by silence. This is by reading, and has no marked test.
+
+To keep those journals would undo what `lose-site` is for. The first option above would close it.
 A way round: replace the site's machines soon, and leave out `lose-site`.
