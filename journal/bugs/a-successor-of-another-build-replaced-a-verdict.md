@@ -26,4 +26,12 @@ That left one case. The checksum could be lost before it was committed, with the
 
 **Test.** `TooManyFaultsTest.aLeaderServesNothingThatOnlyItsOwnDiskConfirms`. Two tests went with the early serving: one demanded it, and the marked one began with it.
 
-**Cost.** Each verdict waits one more round trip to the nearest other replica of its partition.
+**Cost.** Each verdict waits one more round trip to the nearest other replica of its partition. That takes up the margin of G1, which is a known issue now.
+These are single runs of `site-calm --sites 3 --apart 40 --nodes 6 --journal local --rate 100 --calm 20 --lean --crowded --seed 5150`, on four cores of a busy machine. The second build has some other changes too.
+
+| build | median delay | longest wait once warm |
+| --- | --- | --- |
+| `dacec842` | 274 ms | 0.47 s |
+| with the second commit | 327 ms | 0.51 s |
+
+An earlier run of the second, without `--crowded`, kept the cores 93 to 100% busy, and gave 449 ms and 0.92 s.
