@@ -216,7 +216,7 @@ public final class NodeMonitor implements Monitor {
     long dueMs = lasting.step(nowMs);
     long started = producer.pending().firstIncomplete();
     long end =
-        transport.lacksCredit(nowMs) || lasting.holdsUpABacklog()
+        lasting.holdsUpABacklog()
             ? started
             : context.throttle().allow(started, Math.min(journal.next(), plannedBefore));
     timeTheRecord();

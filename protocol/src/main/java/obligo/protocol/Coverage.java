@@ -1,9 +1,11 @@
 package obligo.protocol;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
 import obligo.model.Epochs;
 
 /**
@@ -56,6 +58,18 @@ public record Coverage(long through, List<Late> late) {
       }
     }
     return least;
+  }
+
+  /**
+   * Gives each of the late nodes of an earlier coverage, with the epoch that it has in this one.
+   */
+  public void forEachFormerlyLate(List<Late> earlier, ObjLongConsumer<Late> visitor) {
+    if (!earlier.isEmpty()) {
+      var stillLate = new Int2LongOpenHashMap(late.size());
+      stillLate.defaultReturnValue(through);
+      late.forEach(each -> stillLate.put(each.node(), each.through()));
+      earlier.forEach(each -> visitor.accept(each, stillLate.get(each.node())));
+    }
   }
 
   /** Each of a place's nodes that has not answered through an epoch, with its own. */

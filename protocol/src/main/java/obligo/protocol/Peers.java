@@ -40,11 +40,6 @@ public interface Peers {
     return false;
   }
 
-  /** Whether some peer is seconds behind, but has lately answered and so is not absent. */
-  default boolean isAnyBehind() {
-    return false;
-  }
-
   /** Whether a peer has just handed back, for want of room, a batch with so many epochs to go. */
   default boolean hasHandedBack(long epochs) {
     return false;

@@ -271,9 +271,6 @@ final class Connection {
     boolean isOpen = transport.fencingToken() != 0 && fencingToken != 0;
     transport.listener().enclose(peer, logMessages::add);
     blocked = !(isOpen && stream.hasRoom()) && transport.listener().hasMessage(peer);
-    if (blocked) {
-      transport.noteBlocked(this);
-    }
     boolean canWrite = isOpen && stream.hasRoom() && transport.listener().hasMessage(peer);
     paused = canWrite && isPeerBehind(nowMs) && nowMs < writtenMs + BEHIND_PAUSE_MS;
     if (paused) {

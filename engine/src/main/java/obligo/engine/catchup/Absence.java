@@ -6,13 +6,15 @@ import java.util.Set;
 import obligo.engine.owner.Awaited;
 import obligo.model.Epochs;
 import obligo.planner.Values;
+import obligo.protocol.Coverage;
 import obligo.protocol.Obligations;
 import obligo.protocol.Question;
 
 /**
- * Why an instance is stuck: it awaits only these sources, and none has reached its windows.
+ * Why an instance is stuck: it awaits only these sources, and none has told it anything new lately.
  *
- * @param from the first epoch that it awaits
+ * @param from the first epoch that it awaits. A source that stopped within its window has answered
+ *     for the earlier ones
  * @param probe serves to ask how far a source has come
  */
 record Absence(Set<Source> sources, long from, Probe probe) {
@@ -21,8 +23,10 @@ record Absence(Set<Source> sources, long from, Probe probe) {
     Set<Source> sources = new LinkedHashSet<>();
     long from = Epochs.FOREVER;
     for (Awaited each : awaited) {
-      from = Math.min(from, each.from());
-      each.forEachBehind(late -> sources.add(new Source(each.participant(), late.node())));
+      for (Coverage.Late late : each.behind()) {
+        sources.add(new Source(each.participant(), late.node()));
+        from = Math.min(from, Math.max(each.from(), late.through() + 1));
+      }
     }
     Awaited last = awaited.getLast();
     return new Absence(sources, from, Probe.of(last.batch().obligations(), last.row()));

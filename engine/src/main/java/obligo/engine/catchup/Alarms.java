@@ -3,8 +3,6 @@ package obligo.engine.catchup;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.LongConsumer;
 import obligo.protocol.Coverage;
 
@@ -19,14 +17,7 @@ final class Alarms {
   /** Takes out the values whose epochs some node has reached between these two coverages. */
   void ring(Coverage before, Coverage now, LongConsumer taker) {
     ring(before.through(), now.through(), taker);
-    if (before.late().isEmpty()) {
-      return;
-    }
-    Map<Integer, Long> stillLate = new HashMap<>();
-    now.late().forEach(late -> stillLate.put(late.node(), late.through()));
-    for (Coverage.Late late : before.late()) {
-      ring(late.through(), stillLate.getOrDefault(late.node(), now.through()), taker);
-    }
+    now.forEachFormerlyLate(before.late(), (was, reached) -> ring(was.through(), reached, taker));
   }
 
   private void ring(long after, long through, LongConsumer taker) {

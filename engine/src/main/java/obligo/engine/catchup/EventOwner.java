@@ -77,6 +77,7 @@ public final class EventOwner {
   private final Plans plans;
   private final CatchUpLimits limits;
   private final Paths paths;
+  private final SlowPeers slowPeers;
   private final Handover durable;
 
   /** Earlier monitors declared the epochs before this one, or began to. */
@@ -113,11 +114,12 @@ public final class EventOwner {
     this.plans = plans;
     pending = producer.pending();
     PlanCache cache = plans.cache();
+    slowPeers = new SlowPeers(peers, limits);
     var context =
         new OwnerContext(
             layout,
             node,
-            peers,
+            slowPeers,
             plans,
             pending,
             durable,
@@ -128,7 +130,7 @@ public final class EventOwner {
             new Evaluator(),
             () -> stepMs,
             limits);
-    paths = new Paths(context, durable);
+    paths = new Paths(context, durable, slowPeers);
     firstOwnEpoch = pending.next();
     present = firstOwnEpoch;
     nextToRecover = pending.firstPendingFrom(0);
@@ -144,6 +146,7 @@ public final class EventOwner {
     stepMs = nowMs;
     long oldBefore = journal.next() - limits.absentEpochs();
     // A close says nothing of how far the others should be, and ends the growth of the heap too.
+    slowPeers.tick(present, nowMs);
     paths.beginStep(present - limits.absentEpochs(), journal.next(), nowMs);
     paths.noteShortage(needsTheStore());
     paths.lanes.setClosing(isClosing());

@@ -12,7 +12,9 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import obligo.engine.owner.Handover;
+import obligo.engine.owner.InstanceHolder;
 import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.SlowLanes;
 import obligo.engine.owner.Waits;
@@ -60,7 +62,7 @@ final class Jobs {
   }
 
   /** Parks what waits for absent nodes, and gathers what is left of old jobs into new ones. */
-  void review(long overdueBefore, ParkedInstances parked) {
+  void review(long overdueBefore, ParkedInstances parked, Predicate<InstanceHolder> mayStay) {
     filling.clear();
     long patienceMs = patienceMs();
     List<OpenInstance> leftOver = new ArrayList<>();
@@ -70,7 +72,8 @@ final class Jobs {
         job.park(overdueBefore, parked);
       }
       if (nowMs >= job.startedMs() + owner.limits().handBackAfterMs()
-          && job.open() * owner.limits().handBackBelow() < job.size()) {
+          && job.open() * owner.limits().handBackBelow() < job.size()
+          && !mayStay.test(job)) {
         job.handBack(_ -> true, leftOver::add);
       }
     }

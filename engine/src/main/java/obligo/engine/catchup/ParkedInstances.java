@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import obligo.engine.owner.Handover;
 import obligo.engine.owner.InstanceVisitor;
@@ -68,6 +69,7 @@ final class ParkedInstances {
   }
 
   private final Peers peers;
+  private final Predicate<Absence> isOnlySlow;
 
   /** After so many have been resumed, the nodes must show that they have reached the next. */
   private final int instancesASlice;
@@ -76,13 +78,17 @@ final class ParkedInstances {
   private final Map<Absence.Source, Long> reached = new HashMap<>();
   private final Queue<Epoch> resumed = new ArrayDeque<>();
 
-  ParkedInstances(Peers peers, int instancesASlice) {
+  ParkedInstances(Peers peers, Predicate<Absence> isOnlySlow, int instancesASlice) {
+    this.isOnlySlow = isOnlySlow;
     this.instancesASlice = instancesASlice;
     this.peers = peers;
   }
 
   /** Takes an instance, unless a source is known to be within its window, and could decide it. */
   boolean offer(OpenInstance instance, Absence absence) {
+    if (isOnlySlow.test(absence)) {
+      return false;
+    }
     for (Absence.Source source : absence.sources()) {
       if (reached.getOrDefault(source, -1L) >= absence.from()) {
         return false;

@@ -27,7 +27,6 @@ import obligo.engine.rules.Plans;
 import obligo.logic.Facts;
 import obligo.model.Epochs;
 import obligo.planner.RulePlan;
-import obligo.protocol.Peers;
 import obligo.verdicts.pending.PendingInstances;
 
 /**
@@ -50,7 +49,7 @@ final class Paths {
   private final LivePath live;
   private final Overflows overflows;
   private final List<Chosen> chosen = new ArrayList<>();
-  private final Peers peers;
+  private final SlowPeers slowPeers;
   private final InstanceRoom room;
   private final Handover durable;
   private final Plans plans;
@@ -76,16 +75,16 @@ final class Paths {
   /** How often turns have ended since nothing was held. */
   private int turnsEnded;
 
-  Paths(OwnerContext owner, Handover durable) {
+  Paths(OwnerContext owner, Handover durable, SlowPeers slowPeers) {
     this.durable = durable;
+    this.slowPeers = slowPeers;
     plans = owner.plans();
     facts = owner.facts();
     pending = owner.pending();
     limits = owner.limits();
     lanes = owner.lanes();
-    peers = owner.peers();
     jobs = new Jobs(owner);
-    parked = new ParkedInstances(owner.peers(), limits.instancesASlice());
+    parked = new ParkedInstances(owner.peers(), slowPeers::includesAnyOf, limits.instancesASlice());
     room = owner.room();
     held = new HeldRules(lanes, room);
     var shared =
@@ -122,12 +121,12 @@ final class Paths {
     if (nowMs >= reviewAtMs + (beginsATurn ? 0 : limits.reviewEveryMs())) {
       reviewAtMs = nowMs + limits.reviewEveryMs();
       // To ask again costs more than to go on waiting. So while there is room, a mere pause parks
-      // nothing, and nor does a peer that is working off a backlog.
-      long patientBefore = peers.isAnyBehind() ? -1 : overdueBefore - limits.absentEpochs();
-      long absentBefore = room.needsReview() ? overdueBefore : patientBefore;
-      live.park(nowMs - jobs.patienceMs(), absentBefore);
-      live.handOnStragglers(nowMs - limits.handBackAfterMs(), limits.handBackBelow());
-      jobs.review(absentBefore, parked);
+      // nothing.
+      long absentBefore = overdueBefore - (room.needsReview() ? 0 : limits.absentEpochs());
+      Predicate<InstanceHolder> mayStay = room.isHalfFull() ? _ -> false : slowPeers::areAwaitedBy;
+      live.park(nowMs - jobs.patienceMs(), absentBefore, slowPeers::areAwaitedBy);
+      live.handOnStragglers(nowMs - limits.handBackAfterMs(), limits.handBackBelow(), mayStay);
+      jobs.review(absentBefore, parked, mayStay);
       parkedAtMs = parked.firstEpoch() < Epochs.FOREVER ? nowMs : parkedAtMs;
       parked.handOver(durable, plans);
       parkedPart = room.partTakenBy(parked.bytes());

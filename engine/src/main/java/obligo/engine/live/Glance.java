@@ -25,7 +25,7 @@ enum Glance {
       long its = Long.MIN_VALUE;
       for (int needs = Outlook.needs(outlook); needs != 0; needs &= needs - 1) {
         int link = firstLink + Integer.numberOfTrailingZeros(needs);
-        long needed = Math.min(due, slab.shapes.lastRead(slab.lookupOf(link), epoch));
+        long needed = Math.min(due, slab.lastRead(link));
         if (needed > its && batchOf(slab, link).answeredThrough(slab.obligationOf(link)) < needed) {
           latest = link;
           its = needed;
@@ -35,12 +35,12 @@ enum Glance {
         return PROVED;
       } else if (Outlook.hasOneProof(outlook)) {
         // All needs must be met, so one alarm will do.
-        batchOf(slab, latest).setAlarm(its, instance, slab.newStamp(instance));
+        batchOf(slab, latest).setAlarm(its, latest, slab.newStamp(instance));
         return ASLEEP;
       }
     }
     for (int link = firstLink; link < slab.endOfLinks(instance); link++) {
-      if (batchOf(slab, link).through() >= due) {
+      if (Math.min(heardOf(slab, link), slab.lastRead(link)) >= due) {
         return UNSURE;
       }
     }
@@ -48,16 +48,22 @@ enum Glance {
     return ASLEEP;
   }
 
-  /**
-   * While some nodes are past the due epoch and others are late, each answer wakes the instance.
-   */
+  /** A slot whose nodes count one by one may gain by any node's silence, and others only by all. */
+  private static long heardOf(Slab slab, int link) {
+    SlabBatch batch = batchOf(slab, link);
+    return slab.shapes.tabling(slab.lookupOf(link)).countsNodes()
+        ? batch.through()
+        : batch.answeredThrough(slab.obligationOf(link));
+  }
+
+  /** Has the instance woken by any answer for the due epoch, or for a later one that it reads. */
   static void awaitAnySlot(Slab slab, int instance, long due) {
     int stamp = slab.newStamp(instance);
     for (int link = slab.firstLink(instance); link < slab.endOfLinks(instance); link++) {
       SlabBatch batch = slab.batchOf(link);
-      long last = slab.shapes.lastRead(slab.lookupOf(link), slab.epochOf(instance));
+      long last = slab.lastRead(link);
       if (batch != null && batch.answeredThrough(slab.obligationOf(link)) < last) {
-        batch.setAlarm(Math.min(due, last), instance, stamp);
+        batch.setAlarm(Math.min(due, last), link, stamp);
       }
     }
   }

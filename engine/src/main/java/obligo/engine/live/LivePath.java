@@ -10,6 +10,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import obligo.engine.owner.Awaited;
 import obligo.engine.owner.Handover;
@@ -169,10 +170,12 @@ public final class LivePath {
   }
 
   /** Parks what was opened by this time, and awaits only windows that ended before this epoch. */
-  public void park(long openedByMs, long overdueBefore) {
+  public void park(long openedByMs, long overdueBefore, Predicate<InstanceHolder> mayStay) {
     inbox.open();
     for (Slab slab : slabs) {
-      if (slab.startedMs <= openedByMs && slab.firstWindowEnd < overdueBefore) {
+      if (slab.startedMs <= openedByMs
+          && slab.firstWindowEnd < overdueBefore
+          && !mayStay.test(slab)) {
         slab.firstWindowEnd = Epochs.FOREVER;
         openIn(slab).forEach(instance -> park(slab, instance, overdueBefore));
       }
@@ -198,9 +201,11 @@ public final class LivePath {
   }
 
   /** Empties the slabs that were opened by this time, and in which under one part in so many is. */
-  public void handOnStragglers(long openedByMs, int below) {
+  public void handOnStragglers(long openedByMs, int below, Predicate<InstanceHolder> mayStay) {
     for (Slab slab : slabs) {
-      if (slab.startedMs <= openedByMs && (long) slab.open() * below < slab.size()) {
+      if (slab.startedMs <= openedByMs
+          && (long) slab.open() * below < slab.size()
+          && !mayStay.test(slab)) {
         handToCatchUp(slab, _ -> true);
       }
     }

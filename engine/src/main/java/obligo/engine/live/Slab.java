@@ -402,6 +402,11 @@ final class Slab implements InstanceHolder {
     return links[link * LINK_WIDTH + LOOKUP];
   }
 
+  /** The last epoch of a link's window. */
+  long lastRead(int link) {
+    return shapes.lastRead(lookupOf(link), epochOf(instanceOf(link)));
+  }
+
   /** Null if an open instance had nothing to ask for this link. */
   @Nullable SlabBatch batchOf(int link) {
     int batch = links[link * LINK_WIDTH + BATCH];
@@ -438,8 +443,12 @@ final class Slab implements InstanceHolder {
     return rows[at] & STAMP_MASK;
   }
 
+  boolean hasStamp(int instance, int stamp) {
+    return (rows[instance * ROW_WIDTH + STAMP] & STAMP_MASK) == stamp;
+  }
+
   void ring(int instance, int stamp) {
-    if ((rows[instance * ROW_WIDTH + STAMP] & STAMP_MASK) == stamp) {
+    if (hasStamp(instance, stamp)) {
       wake(instance);
     }
   }
@@ -500,7 +509,7 @@ final class Slab implements InstanceHolder {
       SlabBatch batch = batchOf(link);
       int row = obligationOf(link);
       long from = shapes.firstRead(lookupOf(link), epochOf(instance));
-      long to = shapes.lastRead(lookupOf(link), epochOf(instance));
+      long to = lastRead(link);
       if (batch != null && !batch.isComplete(row) && batch.answeredThrough(row) < to) {
         all.add(new Awaited(batch.participant, batch, row, from, to));
       }
@@ -520,7 +529,7 @@ final class Slab implements InstanceHolder {
       waits.begin(shapes.plan.rule(rule(instance)).source().name(), alike);
       for (int link = firstLink(instance); link < endOfLinks(instance); link++) {
         SlabBatch batch = batchOf(link);
-        long to = shapes.lastRead(lookupOf(link), epochOf(instance));
+        long to = lastRead(link);
         if (batch != null && to <= overdue) {
           waits.addWindow(batch, obligationOf(link), to);
         }

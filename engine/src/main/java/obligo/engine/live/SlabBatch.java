@@ -44,6 +44,9 @@ final class SlabBatch extends AskedBatch {
   /** No alarm rings before some node answers through this epoch. */
   private long firstAlarm = Long.MAX_VALUE;
 
+  /** Null unless some instance waits for a node that is behind the others. */
+  private @Nullable LateAlarms lateAlarms;
+
   SlabBatch(Slab slab, Inbox inbox, int participant, Obligations empty, int expectedRows) {
     super(empty, slab.kept);
     empty.setDeclinable();
@@ -93,8 +96,16 @@ final class SlabBatch extends AskedBatch {
     return newestReader[row];
   }
 
-  /** Has an instance woken by the next answer in which some node is through this epoch. */
-  void setAlarm(long epoch, int instance, int stamp) {
+  /**
+   * Has a link's instance woken when a node answers for this epoch or a later one that it reads.
+   */
+  void setAlarm(long epoch, int link, int stamp) {
+    if (through() >= epoch) {
+      lateAlarms = lateAlarms == null ? new LateAlarms(this) : lateAlarms;
+      lateAlarms.set(epoch, link, stamp);
+      return;
+    }
+    int instance = slab.instanceOf(link);
     if (alarmCount == alarms.length) {
       alarms = LongArrays.grow(alarms, alarmCount + 1);
     }
@@ -120,8 +131,7 @@ final class SlabBatch extends AskedBatch {
   }
 
   private void checkAlarms() {
-    if (through() >= firstAlarm) {
-      firstAlarm = Long.MAX_VALUE;
+    if (through() >= firstAlarm || lateAlarms != null) {
       inbox.addRinging(this);
     }
   }
@@ -133,6 +143,12 @@ final class SlabBatch extends AskedBatch {
 
   /** Wakes the instances whose alarms are due, and drops those of instances that have left. */
   void ring() {
+    if (lateAlarms != null && lateAlarms.ring()) {
+      lateAlarms = null;
+    }
+    if (through() < firstAlarm) {
+      return;
+    }
     int through = slab.offsetOf(through());
     int first = Integer.MAX_VALUE;
     int kept = 0;
@@ -164,6 +180,7 @@ final class SlabBatch extends AskedBatch {
     // Matches that are still in the inbox would be kept, and then come again.
     inbox.open();
     super.voided();
+    lateAlarms = null;
     for (int row = 0; row < obligations().size(); row++) {
       dropOutlooks(row);
       for (int link = newestReader[row]; link != Slab.NONE; link = slab.earlierReader(link)) {

@@ -108,7 +108,6 @@ final class SlabJudge {
   }
 
   private void evaluate(Slab slab, int instance) {
-    slab.path[instance] = Outlooks.NO_PATH;
     Forecast forecast = forecast(slab, instance);
     if (forecast.isProved() && handOnIfDoubted(slab, instance, forecast.verdict())) {
       return;

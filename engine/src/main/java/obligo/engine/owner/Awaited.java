@@ -1,7 +1,6 @@
 package obligo.engine.owner;
 
 import java.util.List;
-import java.util.function.Consumer;
 import obligo.protocol.Coverage;
 
 /**
@@ -17,8 +16,8 @@ public record Awaited(int participant, AskedBatch batch, int row, long from, lon
     return all.stream().mapToLong(Awaited::to).max().orElse(-1);
   }
 
-  /** Gives each node that has not answered for the whole window, with its own epoch. */
-  public void forEachBehind(Consumer<Coverage.Late> visitor) {
-    batch.coverage().behind(batch.obligations().nodesOf(row), to).forEach(visitor);
+  /** Each node that has not answered for the whole window, with its own epoch. */
+  public List<Coverage.Late> behind() {
+    return batch.coverage().behind(batch.obligations().nodesOf(row), to);
   }
 }

@@ -93,10 +93,8 @@ public final class Sessions implements Peers {
   /** A batch that a settler had no room for is asked again after so long. */
   private static final int HANDED_BACK_MS = 300;
 
-  /** A peer whose answer is so many epochs old counts as behind, for so long. */
+  /** A peer whose answer is so many epochs old counts as behind. */
   private static final int BEHIND_EPOCHS = 32;
-
-  private static final int BEHIND_MS = 30_000;
 
   /** A backlog comes in bursts, which are less than this apart. */
   private static final int BACKLOG_MS = 3_000;
@@ -132,7 +130,6 @@ public final class Sessions implements Peers {
   private final Reasking reasking;
   private boolean areEndsAwaited;
   private long falseMatches;
-  private long behindUntilMs = Long.MIN_VALUE;
   private long backlogUntilMs = Long.MIN_VALUE;
   private long oldestNews = NO_NEWS;
   private long nowMs;
@@ -344,11 +341,6 @@ public final class Sessions implements Peers {
       }
     }
     return true;
-  }
-
-  @Override
-  public boolean isAnyBehind() {
-    return nowMs < behindUntilMs;
   }
 
   /** Notes how many epochs ago the windows of a new batch ended. */
@@ -587,7 +579,6 @@ public final class Sessions implements Peers {
     if (asked != null && asked.peer == peer) {
       oldestNews = Math.min(oldestNews, peer == self ? NO_NEWS : asked.oldestNewsIn(answers));
       if (asked.getsNoFurtherThan(answers, turns.present() - BEHIND_EPOCHS)) {
-        behindUntilMs = nowMs + BEHIND_MS;
         backlogUntilMs = nowMs + BACKLOG_MS;
       }
       asked.take(answers, meter);

@@ -39,6 +39,7 @@ class ParkedInstancesTest {
               return true;
             }
           },
+          _ -> false,
           100);
 
   @Test

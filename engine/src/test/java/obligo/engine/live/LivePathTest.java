@@ -215,11 +215,26 @@ class LivePathTest {
   }
 
   @Test
+  void answersThatSayNothingOfItsWindowDoNotWakeAnInstanceThatAwaitsALateNode() {
+    var owner = new Owner("nodes(ack(k == r.k) at both) < 1");
+    owner.open(100, 7);
+    Peers.Listener hub = owner.listenerOf(LAYOUT.hub(0));
+    hub.heardSilence(new Coverage(101, List.of(new Coverage.Late(B, 50))));
+    assertThat(owner.openAfterJudging()).isOne();
+
+    hub.heardSilence(new Coverage(103, List.of(new Coverage.Late(B, 99))));
+    assertThat(owner.live.judgeSome(1_000)).as("work").isZero();
+
+    hub.heardSilence(new Coverage(103, List.of(new Coverage.Late(B, 100))));
+    assertThat(owner.openAfterJudging()).isZero();
+  }
+
+  @Test
   void onlyWhatAwaitsAnOverdueWindowIsParked() {
     var owner =
         new Owner("eventually[0,3] ack(k == r.k) at b", "eventually[0,90] ack(k == r.k) at b");
     owner.open(100, 7);
-    owner.live.park(0, 150);
+    owner.live.park(0, 150, _ -> false);
 
     assertThat(owner.handedOn).extracting(OpenInstance::rule).containsExactly(0);
     assertThat(owner.live.firstOpenEpoch()).isEqualTo(100);

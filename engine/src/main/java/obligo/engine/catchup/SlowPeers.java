@@ -1,0 +1,127 @@
+package obligo.engine.catchup;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import obligo.engine.owner.InstanceHolder;
+import obligo.protocol.Answers;
+import obligo.protocol.Coverage;
+import obligo.protocol.Obligations;
+import obligo.protocol.Peers;
+
+/**
+ * Tells a peer that is slow from one that is absent, by listening to the answers that an owner
+ * gets. A slow one is overdue too, but its answers go on. What it has been asked should be left
+ * with it, since to ask again would add to its backlog and go to the end of its queue.
+ */
+final class SlowPeers implements Peers {
+  private final Peers peers;
+  private final CatchUpLimits limits;
+
+  /** By node or hub, when it last got further with something overdue, if that was lately. */
+  private final Int2LongMap advancedAtMs = new Int2LongOpenHashMap();
+
+  private long present;
+  private long nowMs;
+
+  SlowPeers(Peers peers, CatchUpLimits limits) {
+    this.peers = peers;
+    this.limits = limits;
+  }
+
+  /** Notes the time, and the epoch that the owner has come to. */
+  void tick(long epoch, long timeMs) {
+    present = epoch;
+    nowMs = timeMs;
+    if (!advancedAtMs.isEmpty()) {
+      advancedAtMs.values().removeIf(atMs -> atMs <= nowMs - limits.handBackAfterMs());
+    }
+  }
+
+  boolean includesAnyOf(Absence absence) {
+    return absence.sources().stream()
+        .anyMatch(
+            each ->
+                advancedAtMs.containsKey(each.node())
+                    || advancedAtMs.containsKey(each.participant()));
+  }
+
+  /** By a sample of one of its instances. */
+  boolean areAwaitedBy(InstanceHolder holder) {
+    if (advancedAtMs.isEmpty()) {
+      return false;
+    }
+    var awaited = holder.awaitedByOne();
+    return !awaited.isEmpty() && includesAnyOf(Absence.of(awaited));
+  }
+
+  @Override
+  public Inquiry ask(int participant, Obligations batch, Listener listener) {
+    return peers.ask(participant, batch, new Watch(participant, batch.lastEpoch(), listener));
+  }
+
+  @Override
+  public int routeTo(int node, long keyHigh) {
+    return peers.routeTo(node, keyHigh);
+  }
+
+  @Override
+  public boolean hasCredit(int participant) {
+    return peers.hasCredit(participant);
+  }
+
+  private final class Watch implements Listener {
+    private final int participant;
+    private final Listener listener;
+
+    /** A node that has stopped can still answer new batches for the epochs before this one. */
+    private final long due;
+
+    private final long last;
+
+    private Coverage heard = Coverage.NOTHING;
+
+    Watch(int participant, long last, Listener listener) {
+      this.participant = participant;
+      this.last = last;
+      due = Math.min(present, last);
+      this.listener = listener;
+    }
+
+    @Override
+    public void answered(Answers answers) {
+      hear(answers.coverage());
+      listener.answered(answers);
+    }
+
+    @Override
+    public void heardSilence(Coverage coverage) {
+      hear(coverage);
+      listener.heardSilence(coverage);
+    }
+
+    @Override
+    public void voided() {
+      hear(Coverage.NOTHING);
+      listener.voided();
+    }
+
+    private void hear(Coverage now) {
+      long overdueBefore = present - limits.absentEpochs() / 2;
+      if (due < overdueBefore) {
+        note(participant, heard.least(), now.least(), overdueBefore);
+        now.forEachFormerlyLate(
+            heard.late(),
+            (was, reached) -> note(was.node(), was.through(), reached, overdueBefore));
+      }
+      heard = now;
+    }
+
+    /** A peer that is on time tells of a long window only seldom, but then up to the present. */
+    private void note(int peer, long before, long reached, long overdueBefore) {
+      boolean isNews = reached > before && reached >= due && before < last;
+      if (isNews && (before < due || Math.min(reached, last) < overdueBefore)) {
+        advancedAtMs.put(peer, nowMs);
+      }
+    }
+  }
+}
