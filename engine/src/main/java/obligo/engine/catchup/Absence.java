@@ -4,32 +4,24 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import obligo.engine.owner.Awaited;
-import obligo.model.Epochs;
 import obligo.planner.Values;
-import obligo.protocol.Coverage;
 import obligo.protocol.Obligations;
 import obligo.protocol.Question;
 
 /**
  * Why an instance is stuck: it awaits only these sources, and none has told it anything new lately.
  *
- * @param from the first epoch that it awaits. A source that stopped within its window has answered
- *     for the earlier ones
  * @param probe serves to ask how far a source has come
  */
-record Absence(Set<Source> sources, long from, Probe probe) {
+record Absence(Set<Source> sources, Probe probe) {
   /** For an instance that awaits these obligations, of which there must be one. */
   static Absence of(List<Awaited> awaited) {
     Set<Source> sources = new LinkedHashSet<>();
-    long from = Epochs.FOREVER;
     for (Awaited each : awaited) {
-      for (Coverage.Late late : each.behind()) {
-        sources.add(new Source(each.participant(), late.node()));
-        from = Math.min(from, Math.max(each.from(), late.through() + 1));
-      }
+      each.nodes().stream().forEach(node -> sources.add(new Source(each.participant(), node)));
     }
     Awaited last = awaited.getLast();
-    return new Absence(sources, from, Probe.of(last.batch().obligations(), last.row()));
+    return new Absence(sources, Probe.of(last.batch().obligations(), last.row()));
   }
 
   /** A node, and the participant that answers for it: itself or a hub. */

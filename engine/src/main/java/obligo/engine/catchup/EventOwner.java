@@ -200,7 +200,7 @@ public final class EventOwner {
   }
 
   public long workDone() {
-    return workDone;
+    return workDone + paths.parked.workDone();
   }
 
   /** Whether some instances that an earlier monitor left open are in no job yet. */

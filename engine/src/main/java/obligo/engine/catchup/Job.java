@@ -383,7 +383,7 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
       if (end >= 0
           && end < overdueBefore
           && isAsleep(row)
-          && parked.offer(rows.instance(row), Absence.of(awaited))) {
+          && parked.offer(rows.instance(row), awaited)) {
         leave(row, InstanceState.PARKED);
       } else {
         firstWindowEnd = Math.min(firstWindowEnd, end);

@@ -1,7 +1,6 @@
 package obligo.engine.catchup;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,11 +8,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import obligo.engine.owner.Awaited;
 import obligo.engine.owner.Handover;
 import obligo.engine.owner.InstanceVisitor;
 import obligo.engine.owner.OpenInstance;
@@ -68,6 +67,9 @@ final class ParkedInstances {
     }
   }
 
+  /** Where the instances go that await some nodes, if they await a later epoch than this. */
+  private record Place(Waiting waiting, long reached) {}
+
   private final Peers peers;
   private final Predicate<Absence> isOnlySlow;
 
@@ -76,7 +78,12 @@ final class ParkedInstances {
 
   private final Map<Set<Absence.Source>, Waiting> bySources = new LinkedHashMap<>();
   private final Map<Absence.Source, Long> reached = new HashMap<>();
-  private final Queue<Epoch> resumed = new ArrayDeque<>();
+  private final Map<List<Awaited.Nodes>, Place> placesOfThisRound = new HashMap<>();
+
+  /** Those of one epoch are together, whatever they awaited, so that it is read once. */
+  private final NavigableMap<Long, Epoch> resumed = new TreeMap<>();
+
+  private long workDone;
 
   ParkedInstances(Peers peers, Predicate<Absence> isOnlySlow, int instancesASlice) {
     this.isOnlySlow = isOnlySlow;
@@ -84,25 +91,48 @@ final class ParkedInstances {
     this.peers = peers;
   }
 
-  /** Takes an instance, unless a source is known to be within its window, and could decide it. */
-  boolean offer(OpenInstance instance, Absence absence) {
-    if (isOnlySlow.test(absence)) {
-      return false;
+  /**
+   * Takes an instance, unless a source is only slow, or is known to have news for it. The time that
+   * this takes does not grow with the nodes that it awaits, if others have awaited the same.
+   */
+  boolean offer(OpenInstance instance, List<Awaited> awaited) {
+    List<Awaited.Nodes> nodes = new ArrayList<>(awaited.size());
+    long from = Epochs.FOREVER;
+    for (Awaited each : awaited) {
+      nodes.add(each.nodes());
+      from = Math.min(from, each.firstUnanswered());
     }
-    for (Absence.Source source : absence.sources()) {
-      if (reached.getOrDefault(source, -1L) >= absence.from()) {
-        return false;
-      }
+    workDone++;
+    Place place = placesOfThisRound.computeIfAbsent(nodes, _ -> placeFor(Absence.of(awaited)));
+    if (from > place.reached) {
+      place.waiting.add(instance, from);
     }
-    bySources
-        .computeIfAbsent(absence.sources(), _ -> new Waiting(absence))
-        .add(instance, absence.from());
-    return true;
+    return from > place.reached;
   }
 
-  /** Call this after offering instances. */
+  private Place placeFor(Absence absence) {
+    workDone += absence.sources().size();
+    long furthest =
+        isOnlySlow.test(absence)
+            ? Epochs.FOREVER
+            : absence.sources().stream()
+                .mapToLong(each -> reached.getOrDefault(each, -1L))
+                .max()
+                .orElse(-1);
+    return new Place(
+        bySources.computeIfAbsent(absence.sources(), _ -> new Waiting(absence)), furthest);
+  }
+
+  /** Call this after offering instances, and before anything else. */
   void probe() {
+    placesOfThisRound.clear();
+    bySources.values().removeIf(waiting -> waiting.epochs.isEmpty());
     bySources.values().forEach(Waiting::probe);
+  }
+
+  /** A running count of the instances that it was offered, and of the nodes that it looked at. */
+  long workDone() {
+    return workDone;
   }
 
   /** Forgets those that the durable path has taken. */
@@ -125,12 +155,12 @@ final class ParkedInstances {
 
   /** The next epoch whose instances should be opened again, if any. */
   @Nullable Epoch takeResumed() {
-    return resumed.poll();
+    return resumed.isEmpty() ? null : resumed.pollFirstEntry().getValue();
   }
 
   long firstEpoch() {
     return Stream.concat(
-            resumed.stream().map(each -> each.epoch),
+            resumed.keySet().stream().limit(1),
             bySources.values().stream().map(each -> each.epochs.firstKey()))
         .reduce(Epochs.FOREVER, Math::min);
   }
@@ -156,7 +186,7 @@ final class ParkedInstances {
 
   private Stream<Epoch> epochs() {
     return Stream.concat(
-        resumed.stream(),
+        resumed.values().stream(),
         bySources.values().stream().flatMap(each -> each.epochs.values().stream()));
   }
 
@@ -227,7 +257,10 @@ final class ParkedInstances {
           break;
         }
         epochs.remove(first.epoch);
-        resumed.add(first);
+        resumed
+            .computeIfAbsent(first.epoch, Epoch::new)
+            .entriesAndRules
+            .addAll(first.entriesAndRules);
         taken += first.size();
       }
       probed = -1;

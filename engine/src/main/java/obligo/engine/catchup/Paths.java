@@ -428,7 +428,7 @@ final class Paths {
 
     @Override
     public boolean park(OpenInstance instance, List<Awaited> awaited) {
-      return parked.offer(instance, Absence.of(awaited));
+      return parked.offer(instance, awaited);
     }
   }
 }

@@ -64,7 +64,8 @@ final class LateAlarms {
       int instance = slab.instanceOf(all[at + LINK]);
       if (!slab.isOpen(instance) || !slab.hasStamp(instance, all[at + STAMP])) {
         continue;
-      } else if (concerns(advances, slab.epochAt(all[at + OFFSET]), all[at + LINK])) {
+      }
+      if (concerns(advances, slab.epochAt(all[at + OFFSET]), all[at + LINK])) {
         slab.wake(instance);
       } else {
         System.arraycopy(all, at, all, kept, WIDTH);

@@ -5,10 +5,13 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.IntFunction;
 import obligo.logic.Facts;
 import obligo.planner.Lookup;
+import obligo.planner.Need;
 import obligo.planner.Query;
 import obligo.protocol.Answers;
 import obligo.protocol.Coverage;
@@ -21,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** A batch of obligations with all that has been answered, in a form that instances can read. */
 public class AskedBatch implements Peers.Listener {
   private static final int NONE = -1;
+  private static final Coverage.Late[] NONE_LATE = {};
   private static final int EMPTY_BYTES = 400;
   private static final int ROW_BYTES = 64;
 
@@ -35,6 +39,9 @@ public class AskedBatch implements Peers.Listener {
 
   private List<Coverage.Late> late = List.of();
   private boolean hasLate;
+
+  /** The late nodes of each place that has been asked about since the last answer, latest first. */
+  private @Nullable IdentityHashMap<int[], Coverage.Late[]> lateByPlace;
 
   private final KeptMatches kept;
 
@@ -140,6 +147,7 @@ public class AskedBatch implements Peers.Listener {
   private void note(Coverage coverage) {
     through = coverage.through();
     if (hasLate || !coverage.late().isEmpty()) {
+      lateByPlace = late.equals(coverage.late()) ? lateByPlace : null;
       late = coverage.late();
       hasLate = !late.isEmpty();
     }
@@ -154,17 +162,32 @@ public class AskedBatch implements Peers.Listener {
 
   /** The epoch through which all nodes of a row's place have answered. */
   public long answeredThrough(int row) {
-    return hasLate ? Coverage.leastAt(through, late, obligations.nodesOf(row)) : through;
+    Coverage.Late[] own = lateAt(row);
+    return own.length == 0 ? through : Math.min(through, own[0].through());
   }
 
-  /** The epoch through which one node has answered. */
-  long throughAt(int node) {
-    for (int i = 0; i < late.size(); i++) {
-      if (late.get(i).node() == node) {
-        return late.get(i).through();
-      }
+  /**
+   * The late nodes of a row's place, the furthest behind first. Rows of one place share the array,
+   * so that a large group that is out of step costs each of them nothing. Do not change it.
+   */
+  public Coverage.Late[] lateAt(int row) {
+    if (!hasLate) {
+      return NONE_LATE;
     }
-    return through;
+    int[] place = obligations.nodesOf(row);
+    if (lateByPlace == null) {
+      lateByPlace = new IdentityHashMap<>(2);
+    }
+    Coverage.Late[] own = lateByPlace.get(place);
+    if (own == null) {
+      own =
+          late.stream()
+              .filter(each -> isAbout(row, each.node()))
+              .sorted(Comparator.comparingLong(Coverage.Late::through))
+              .toArray(Coverage.Late[]::new);
+      lateByPlace.put(place, own.length == 0 ? NONE_LATE : own);
+    }
+    return own;
   }
 
   /** Whether nothing more can come for an obligation that would matter. */
@@ -189,10 +212,15 @@ public class AskedBatch implements Peers.Listener {
     // Coverage speaks only for the obligation's window, which may be shorter than the lookup's.
     long heard = Math.min(through, Math.min(to, obligations.to(row)));
     facts.heard(slot, heard);
-    for (int i = 0; i < late.size(); i++) {
-      if (late.get(i).through() < heard && isAbout(row, late.get(i).node())) {
-        facts.late(slot, late.get(i).node(), late.get(i).through());
-      }
+    Coverage.Late[] own = lateAt(row);
+    // Unless nodes count one by one, or one has a gap, only the furthest behind matters.
+    boolean areApart =
+        lookup.need().compareTo(Need.NODES) >= 0
+            || lookup.query() instanceof Query.States
+            || !gaps.isEmpty();
+    int most = areApart ? own.length : 1;
+    for (int i = 0; i < Math.min(most, own.length) && own[i].through() < heard; i++) {
+      facts.late(slot, own[i].node(), own[i].through());
     }
     return switch (lookup.query()) {
       case Query.Events events -> copyEvents(facts, slot, events, row, from, to);

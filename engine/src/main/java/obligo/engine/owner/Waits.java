@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import obligo.protocol.Coverage;
 
 /**
  * Counts, for an operator, the instances that wait for each node that is behind, or for their
@@ -63,12 +64,22 @@ public final class Waits {
     if (batch.isComplete(row) || batch.answeredThrough(row) >= to) {
       return;
     }
-    for (int node : batch.obligations().nodesOf(row)) {
-      long through = batch.throughAt(node);
-      if (through < to && tallyOf(node).lastCounted != begun) {
-        tallyOf(node).lastCounted = begun;
-        add(node, through, currentRule, currentInstances);
+    for (Coverage.Late late : batch.lateAt(row)) {
+      if (late.through() < to) {
+        addOnce(late.node(), late.through());
       }
+    }
+    if (batch.through() < to) {
+      for (int node : batch.obligations().nodesOf(row)) {
+        addOnce(node, batch.through());
+      }
+    }
+  }
+
+  private void addOnce(int node, long through) {
+    if (tallyOf(node).lastCounted != begun) {
+      tallyOf(node).lastCounted = begun;
+      add(node, through, currentRule, currentInstances);
     }
   }
 

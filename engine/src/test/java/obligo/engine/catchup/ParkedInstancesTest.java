@@ -3,10 +3,11 @@ package obligo.engine.catchup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
+import obligo.engine.owner.AskedBatch;
+import obligo.engine.owner.Awaited;
+import obligo.engine.owner.KeptMatches;
 import obligo.engine.owner.OpenInstance;
 import obligo.model.Event;
 import obligo.planner.Need;
@@ -69,13 +70,42 @@ class ParkedInstancesTest {
     assertThat(resumed()).contains(62L);
   }
 
+  @Test
+  void aLargeGroupIsLookedAtOnceForAllThatAwaitIt() {
+    List<Awaited> awaited = awaiting(10, IntStream.range(0, 300).toArray());
+
+    for (int entry = 0; entry < 1_000; entry++) {
+      assertThat(parked.offer(new OpenInstance(10, entry, 0, 0, Event.UNDECLARED), awaited))
+          .isTrue();
+    }
+
+    assertThat(parked.workDone()).isEqualTo(1_000 + 300);
+  }
+
+  @Test
+  void anEpochIsResumedOnceThoughItsInstancesAwaitedDifferentNodes() {
+    park(10, 10, 1);
+    park(10, 10, 2);
+    List.copyOf(probes).forEach(ParkedInstancesTest::arrive);
+    assertThat(resumed()).containsExactly(10L);
+  }
+
+  /** Each node is asked directly. */
+  private static List<Awaited> awaiting(int from, int... nodes) {
+    return IntStream.of(nodes)
+        .mapToObj(
+            node -> {
+              var batch = new Obligations(new int[] {node});
+              int question = batch.number(new Question(new QueryName(1, 2), Need.ANY));
+              batch.add(question, 3, 4, Values.NONE, from, from);
+              return new Awaited(node, new AskedBatch(batch, new KeptMatches()), 0, from, from);
+            })
+        .toList();
+  }
+
   private boolean park(int epoch, int from, int... nodes) {
-    Set<Absence.Source> sources = new LinkedHashSet<>();
-    IntStream.of(nodes).forEach(node -> sources.add(new Absence.Source(node, node)));
-    var probe = new Absence.Probe(new Question(new QueryName(1, 2), Need.ANY), 3, 4, Values.NONE);
     boolean isTaken =
-        parked.offer(
-            new OpenInstance(epoch, 0, 0, 0, Event.UNDECLARED), new Absence(sources, from, probe));
+        parked.offer(new OpenInstance(epoch, 0, 0, 0, Event.UNDECLARED), awaiting(from, nodes));
     parked.probe();
     return isTaken;
   }
