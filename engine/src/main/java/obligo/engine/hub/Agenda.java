@@ -68,6 +68,8 @@ final class Agenda {
   /** Work is counted in so many parts of a unit. A fed row or a match takes one. */
   static final int PARTS = 4;
 
+  static final int LATE_NODES_A_PART = 2;
+
   private final Set<Group> groups = new LinkedHashSet<>();
   private final Set<Group> withGaps = new HashSet<>();
   private final List<RoutedBatch> open = new ArrayList<>();
@@ -185,6 +187,10 @@ final class Agenda {
     return present.newest();
   }
 
+  boolean isMoving(int node, long nowMs) {
+    return present.isMoving(node, nowMs);
+  }
+
   void charge(long parts) {
     workDone += parts;
   }
@@ -259,6 +265,7 @@ final class Agenda {
       if (!batch.answer()) {
         list(batch);
       }
+      workDone += batch.lateNodes() / LATE_NODES_A_PART;
       if (batch.hasEnded()) {
         batchBytes -= batch.bytes;
         batch.bytes = 0;

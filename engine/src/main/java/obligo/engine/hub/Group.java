@@ -13,6 +13,9 @@ import obligo.protocol.Gap;
  * the {@link Legs} of owners' batches.
  */
 final class Group {
+  /** How soon it notices that members which held it back have fallen silent. */
+  private static final long LOOK_AGAIN_MS = 200;
+
   /** Where its newest reader has it among its legs. */
   int lastLeg;
 
@@ -24,7 +27,7 @@ final class Group {
   // These repeat what every reader looks at in every round, so that it lies in one object.
   private long through;
   private long lead;
-  private boolean isInStep = true;
+  private Laggards laggards = Laggards.NONE;
   private boolean hasGaps;
 
   private int readers;
@@ -59,16 +62,22 @@ final class Group {
   }
 
   long least() {
-    return isInStep ? through : coverage.published().least();
+    return isInStep() ? through : laggards.all().getFirst().through();
   }
 
   /** Whether no member is late. */
   boolean isInStep() {
-    return isInStep;
+    return laggards.all().isEmpty();
   }
 
+  /** The latest first. */
   List<Coverage.Late> late() {
-    return coverage.published().late();
+    return laggards.all();
+  }
+
+  /** How far all the members of a leg have answered that are not to be named as late. */
+  long commonOf(Legs.Leg leg) {
+    return laggards.commonOf(leg, through);
   }
 
   /** See {@link MergedCoverage#publishedOf}. */
@@ -107,12 +116,7 @@ final class Group {
 
   /** The epoch through which some of the members have all answered, or an earlier one. */
   long leastOf(Legs.Leg leg) {
-    long least = through();
-    for (int i = 0; !isInStep && i < late().size(); i++) {
-      Coverage.Late late = late().get(i);
-      least = leg.asks(late.node()) ? Math.min(least, late.through()) : least;
-    }
-    return least;
+    return laggards.leastOf(leg, through);
   }
 
   void add(Gap gap) {
@@ -145,7 +149,8 @@ final class Group {
 
   /** Whether it must publish again even if no member speaks. */
   boolean isUnsettled() {
-    return hasReaders() && (coverage.deadlineMs() < Long.MAX_VALUE || coverage.isLed());
+    return hasReaders()
+        && (coverage.deadlineMs() < Long.MAX_VALUE || coverage.isLed() || laggards.areMany());
   }
 
   private void wake() {
@@ -160,7 +165,9 @@ final class Group {
     isAwake = false;
     coverage.publish(nowMs, present);
     through = coverage.published().through();
-    isInStep = late().isEmpty();
-    return coverage.deadlineMs();
+    laggards = Laggards.of(coverage.published().late(), node -> agenda.isMoving(node, nowMs));
+    agenda.charge(late().size() / Agenda.LATE_NODES_A_PART);
+    return Math.min(
+        coverage.deadlineMs(), laggards.areMany() ? nowMs + LOOK_AGAIN_MS : Long.MAX_VALUE);
   }
 }

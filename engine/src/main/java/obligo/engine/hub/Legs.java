@@ -2,9 +2,8 @@ package obligo.engine.hub;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import obligo.model.Epochs;
 import obligo.protocol.Coverage;
@@ -29,6 +28,8 @@ final class Legs {
   private static final int LAST = 1;
   private static final int WIDTH = 2;
   private static final int SMALLEST = 8;
+  private static final Comparator<Coverage.Late> BY_NODE =
+      Comparator.comparingInt(Coverage.Late::node).thenComparingLong(Coverage.Late::through);
 
   private Group[] groups = new Group[SMALLEST];
   private Leg[] legs = new Leg[SMALLEST];
@@ -101,7 +102,7 @@ final class Legs {
     long least = Epochs.FOREVER;
     boolean isInStep = told.late().isEmpty();
     for (int leg = 0; leg < size; leg++) {
-      least = Math.min(least, covered(leg, groups[leg].through()));
+      least = Math.min(least, covered(leg, groups[leg].commonOf(legs[leg])));
       isInStep &= groups[leg].isInStep();
     }
     long through = Math.max(least, told.through());
@@ -130,24 +131,32 @@ final class Legs {
   }
 
   private List<Coverage.Late> late(Coverage told, long least, long through) {
-    SortedMap<Integer, Long> behind = new TreeMap<>();
-    told.late().forEach(was -> behind.put(was.node(), least));
+    List<Coverage.Late> behind = new ArrayList<>();
+    told.late().forEach(was -> behind.add(new Coverage.Late(was.node(), least)));
     for (int leg = 0; leg < size; leg++) {
-      for (int i = 0; !groups[leg].isInStep() && i < groups[leg].late().size(); i++) {
-        Coverage.Late late = groups[leg].late().get(i);
-        if (legs[leg].asks(late.node())) {
-          behind.merge(late.node(), Math.min(least, covered(leg, late.through())), Math::min);
+      for (Coverage.Late late : groups[leg].late()) {
+        long epoch = covered(leg, late.through());
+        if (epoch >= least) {
+          break;
+        } else if (legs[leg].asks(late.node())) {
+          behind.add(new Coverage.Late(late.node(), epoch));
         }
       }
     }
+    behind.sort(BY_NODE);
     List<Coverage.Late> late = new ArrayList<>();
     int next = 0;
-    for (var entry : behind.entrySet()) {
-      boolean wasLate = next < told.late().size() && told.late().get(next).node() == entry.getKey();
+    int previous = -1;
+    for (Coverage.Late each : behind) {
+      if (each.node() == previous) {
+        continue;
+      }
+      previous = each.node();
+      boolean wasLate = next < told.late().size() && told.late().get(next).node() == each.node();
       long epoch =
-          Math.max(entry.getValue(), wasLate ? told.late().get(next++).through() : told.through());
+          Math.max(each.through(), wasLate ? told.late().get(next++).through() : told.through());
       if (epoch < through) {
-        late.add(new Coverage.Late(entry.getKey(), epoch));
+        late.add(new Coverage.Late(each.node(), epoch));
       }
     }
     return late;

@@ -2,6 +2,8 @@ package obligo.engine.hub;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import obligo.model.Epochs;
 import obligo.protocol.Coverage;
@@ -19,6 +21,8 @@ final class MergedCoverage {
   static final long PATIENCE_MS = 80;
 
   private static final long EPOCH_MS = 100;
+  private static final Comparator<Coverage.Late> BY_NODE =
+      Comparator.comparingInt(Coverage.Late::node);
 
   private final int[] members;
   private final long[] reached;
@@ -84,7 +88,12 @@ final class MergedCoverage {
     int member = Arrays.binarySearch(members, node);
     return member < 0 || reached[member] == Epochs.FOREVER
         ? Epochs.FOREVER
-        : published.leastAt(new int[] {node});
+        : publishedOfMember(node);
+  }
+
+  private long publishedOfMember(int node) {
+    int late = Collections.binarySearch(published.late(), new Coverage.Late(node, 0), BY_NODE);
+    return late < 0 ? published.through() : published.late().get(late).through();
   }
 
   long lead() {

@@ -18,11 +18,16 @@ final class Present {
   /** A turn, and one more that is missed. */
   private static final long SLACK_MS = 400;
 
+  private static final long SILENCE_MS = 1_000;
+
   /** By node, the first epoch that it has not told of, or 0. */
   private long[] next = {};
 
   /** The same as of the last look. */
   private long[] before = {};
+
+  /** By node, when it will count as silent unless it gets further. */
+  private long[] movingUntilMs = {};
 
   /** The last epoch that some node has had, and later gone on from. */
   private long passed = -1;
@@ -48,6 +53,12 @@ final class Present {
     for (int node = 0; node < before.length; node++) {
       passed = next[node] > before[node] ? Math.max(passed, before[node] - 1) : passed;
     }
+    movingUntilMs = LongArrays.grow(movingUntilMs, next.length);
+    for (int node = 0; node < next.length; node++) {
+      if (next[node] > (node < before.length ? before[node] : 0)) {
+        movingUntilMs[node] = nowMs + SILENCE_MS;
+      }
+    }
     before = next.clone();
     long[] heard = Arrays.stream(next).filter(epoch -> epoch > 0).sorted().toArray();
     if (heard.length > FEW_NODES && heard[heard.length / 2] - 1 > median) {
@@ -55,6 +66,11 @@ final class Present {
       median = heard[heard.length / 2] - 1;
     }
     return nowMs < stalledAtMs && passed <= median + TURN_EPOCHS ? median : newest;
+  }
+
+  /** Whether a node has lately got further, as of the last look. */
+  boolean isMoving(int node, long nowMs) {
+    return node < before.length && before[node] > 0 && nowMs < movingUntilMs[node];
   }
 
   /** When it will move on though no node does. */

@@ -136,6 +136,11 @@ final class RoutedBatch {
     return legs;
   }
 
+  /** How many its last answer named. */
+  int lateNodes() {
+    return told.late().size();
+  }
+
   boolean hasEnded() {
     return ended;
   }
@@ -154,7 +159,10 @@ final class RoutedBatch {
 
   /** Takes a gap, of which another leg may have told all or some. */
   void add(Gap gap) {
-    if (Arrays.binarySearch(rows.nodes(), gap.node()) < 0) {
+    boolean isOutside =
+        gap.to() < rows.firstEpoch()
+            || (gap.from() > rows.lastEpoch() && gap.to() < Epochs.FOREVER);
+    if (isOutside || Arrays.binarySearch(rows.nodes(), gap.node()) < 0) {
       return;
     }
     gaps = gaps == null ? new BatchGaps(rows) : gaps;
