@@ -19,3 +19,5 @@ These were weighed by reasoning.
 **Cost.** A topic without transactions has no holes, and pays nothing. With transactions its batches are fetched twice, though not unpacked twice, and a post waits for one more round trip to each leader. The gap lasts until the compacted part has been read.
 
 **Tests.** `TopicReadingTest` compacts a real broker's topic, and aborts a transaction. `DroppedRecordsTest` checks the gap.
+
+One run of the fault check's `kafka` scenario, with seed 701818, **failed** `recovers` before its first fault: the writers never came within 2 s of the present. It had four cores of a machine with a load of about 80. All eight nodes' writers were 4 to 7 s behind in the median, those over HTTP too, which suggests starved cores but does not prove it. Its producers commit and abort transactions, and none of its 195,332 verdicts was `undecided`. It was not run again, so the second fetch has not been checked under faults.
