@@ -86,9 +86,15 @@ final class Backlog {
 
   /** The oldest waiting entries that fit in so many bytes, and at least one if any waits. */
   List<Entry> oldest(long maxBytes) {
+    return oldestAfter(0, maxBytes);
+  }
+
+  /** The same, leaving out the first so many. */
+  List<Entry> oldestAfter(int skipped, long maxBytes) {
     List<Entry> taken = new ArrayList<>();
     long bytes = 0;
-    for (Entry entry : waiting) {
+    for (var rest = waiting.stream().skip(skipped).iterator(); rest.hasNext(); ) {
+      Entry entry = rest.next();
       bytes += entry.cost();
       if (bytes > maxBytes && !taken.isEmpty()) {
         break;

@@ -2,6 +2,8 @@ package obligo.client;
 
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 
+import java.net.URI;
+import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,13 +31,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one node its batches, in order, until each is saved. One request is in flight at a time,
- * and what arrives meanwhile goes together in the next.
+ * and what arrives meanwhile goes together in the next. Only a long backlog is pipelined.
  *
  * <p>One thread at a time may send. Futures complete on the ledger's own thread, so what is chained
  * to them must not block. After a {@link Refused}, every waiting future and every later call fails
  * with it: open another ledger, and go on from its {@link #position}.
  */
 public final class Ledger implements AutoCloseable {
+  private static final String BATCHES_PATH = "/v1/batches";
   private static final long REQUEST_BYTES = 1 << 20;
   private static final Duration SILENCE_BEFORE_PROBING = Duration.ofMillis(200);
 
@@ -138,6 +141,9 @@ public final class Ledger implements AutoCloseable {
 
   /** How many batches fit in a request, since one was too large for the node's heap. */
   private int mostInARequest = Integer.MAX_VALUE;
+
+  /** Whether a request that was pipelined has failed, since the backlog was last empty. */
+  private boolean hasPipelineFailed;
 
   /** Where an epoch is cut off, since it is full or the node has lost its beginning. */
   private record Cut(Position at, Refused why) {
@@ -368,6 +374,7 @@ public final class Ledger implements AutoCloseable {
         synchronized (this) {
           if (backlog.isEmpty()) {
             mostInARequest = Integer.MAX_VALUE;
+            hasPipelineFailed = false;
           }
           await(() -> !backlog.isEmpty(), Seeker.FOREVER);
           entries = backlog.oldest(sendSingly > 0 ? 0 : REQUEST_BYTES);
@@ -390,7 +397,7 @@ public final class Ledger implements AutoCloseable {
     }
   }
 
-  private void deliver(List<Entry> entries) {
+  private HttpRequest.Builder requestFor(List<Entry> entries) {
     List<byte[]> batches = Backlog.batchesOf(entries);
     int types = entries.stream().mapToInt(Entry::types).max().orElse(0);
     byte[] body =
@@ -404,9 +411,15 @@ public final class Ledger implements AutoCloseable {
             .POST(BodyPublishers.ofByteArray(body));
     fieldsKept.ifPresent(
         count -> request.header(BatchRequest.FIELDS_KEPT, Integer.toString(count)));
+    return request;
+  }
+
+  private void deliver(List<Entry> entries) {
+    long beganNanos = System.nanoTime();
+    String answer;
     try {
-      Call call = Call.repeatable("/v1/batches", request, SILENCE_BEFORE_PROBING);
-      seeker.text(
+      Call call = Call.repeatable(BATCHES_PATH, requestFor(entries), SILENCE_BEFORE_PROBING);
+      answer = seeker.text(
           call.probing(positionPath), namesOnlyWhatItNeeds ? Seeker.FOREVER : WAIT_NAMING_ALL);
     } catch (Unavailable noAnswer) {
       if (namesOnlyWhatItNeeds) {
@@ -431,6 +444,51 @@ public final class Ledger implements AutoCloseable {
       return;
     }
     sendSingly = Math.max(0, sendSingly - 1);
+    acknowledge(entries);
+    boolean wasQuick = System.nanoTime() - beganNanos < Pipeline.PATIENCE.toNanos() / 4;
+    if (wasQuick && mayPipelineAfter(answer)) {
+      pipeline();
+    }
+  }
+
+  /** What the node has already may be refused, and then nothing after it must be saved. */
+  private synchronized boolean mayPipelineAfter(String answer) {
+    return hasALongBacklog()
+        && !hasPipelineFailed
+        && cut == null
+        && sendSingly == 0
+        && mostInARequest == Integer.MAX_VALUE
+        && position(Json.parse(answer)).equals(backlog.start());
+  }
+
+  private synchronized boolean hasALongBacklog() {
+    return failure == null && backlog.waitingBytes() > 2 * REQUEST_BYTES;
+  }
+
+  private void pipeline() {
+    try (var pipeline = new Pipeline(endpoints, URI.create(seeker.current() + BATCHES_PATH))) {
+      while (!hasPipelineFailed) {
+        List<Entry> next = nextFor(pipeline);
+        if (!next.isEmpty()) {
+          pipeline.send(next, requestFor(next));
+        } else if (pipeline.isEmpty()) {
+          return;
+        } else {
+          List<Entry> saved = pipeline.awaitOldest();
+          hasPipelineFailed = saved.isEmpty();
+          acknowledge(saved);
+        }
+      }
+    }
+  }
+
+  private synchronized List<Entry> nextFor(Pipeline pipeline) {
+    return pipeline.isFull() || !hasALongBacklog()
+        ? List.of()
+        : backlog.oldestAfter(pipeline.entriesInFlight(), REQUEST_BYTES);
+  }
+
+  private void acknowledge(List<Entry> entries) {
     long now = System.nanoTime();
     for (Entry entry : entries) {
       if (!entry.saved().isDone()) {

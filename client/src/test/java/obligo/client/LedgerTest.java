@@ -16,7 +16,9 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import obligo.client.Ledger.Options;
+import obligo.formats.BatchRequest;
 import obligo.model.Batch;
+import obligo.model.Event;
 import obligo.model.Position;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -60,6 +62,33 @@ class LedgerTest {
     }
     assertThat(journal.requestSizes()).containsExactly(1, 5);
     assertThat(latencies).hasSize(6).allMatch(nanos -> nanos > 0);
+  }
+
+  @Test
+  void pipelinesALongBacklogAndSendsAgainWhatCameOutOfTurn() {
+    var together = new CountDownLatch(3);
+    var queued = new CountDownLatch(1);
+    leader.behave(
+        exchange -> {
+          if (exchange.getRequestHeaders().containsKey(BatchRequest.PIPELINED)) {
+            together.countDown();
+            StubProcess.await(together);
+          } else if (exchange.getRequestMethod().equals("POST")) {
+            StubProcess.await(queued);
+          }
+          journal.handle(exchange);
+        });
+    List<Event> large = LongStream.range(0, 10_000).mapToObj(it -> paid(it * 0x9E3779B97F4A7C15L)).toList();
+    List<Batch> backlog = LongStream.range(0, 70).mapToObj(it -> Batch.sealed(it, large)).toList();
+    try (Ledger ledger = open(Options.DEFAULT)) {
+      for (Batch batch : backlog) {
+        var _ = ledger.send(batch);
+      }
+      queued.countDown();
+    }
+
+    assertThat(together.getCount()).isZero();
+    assertThat(journal.saved()).isEqualTo(backlog);
   }
 
   @Test

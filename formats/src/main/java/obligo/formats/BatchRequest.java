@@ -36,6 +36,9 @@ public final class BatchRequest {
    */
   public static final String FIELDS_KEPT = "Obligo-Added-Fields";
 
+  /** The header of a request that was sent before the one that it follows had been answered. */
+  public static final String PIPELINED = "Obligo-Pipelined";
+
   private final Vocabulary vocabulary;
   private final BatchBytes batches;
   private final Topology firstNodes;

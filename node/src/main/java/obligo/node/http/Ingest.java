@@ -1,10 +1,13 @@
 package obligo.node.http;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import obligo.formats.BatchRequest;
 import obligo.formats.ClockHeaders;
@@ -33,6 +36,8 @@ final class Ingest {
   /** How much of a body is searched for its node before the rest is read. */
   private static final int PREFIX_BYTES = 4096;
 
+  private static final Duration WAIT_FOR_A_TURN = Duration.ofSeconds(1);
+
   /** A request's batches, and the schema that numbers their events. */
   private record Parsed(List<NodeBatch> batches, Schema schema) {}
 
@@ -40,6 +45,7 @@ final class Ingest {
   private final Directory directory;
   private final Metrics metrics;
   private final Schemas schemas;
+  private final Map<Integer, RequestOrder> orders = new ConcurrentHashMap<>();
 
   Ingest(Host host, Directory directory, Schemas schemas, Metrics metrics) {
     this.host = host;
@@ -68,7 +74,8 @@ final class Ingest {
       noteRefusal(400, bad, refusals);
       throw bad;
     } catch (Problem refusal) {
-      noteRefusal(refusal.status(), refusal, refusals);
+      // It is sent again by itself, and only the answer to that says what is wrong.
+      noteRefusal(refusal.status(), refusal, isPipelined(request) ? null : refusals);
       throw refusal;
     }
   }
@@ -152,8 +159,13 @@ final class Ingest {
     Parsed parsed = parseWhole(request, bytes, journal);
     List<NodeBatch> batches = parsed.batches();
     requireOneNode(batches, request.grant());
-    Outcome outcome =
-        journal.append(batches.stream().map(NodeBatch::batch).toList(), parsed.schema()).join();
+    RequestOrder order = orders.computeIfAbsent(batches.getFirst().node(), _ -> new RequestOrder());
+    if (isPipelined(request)) {
+      order.awaitTurnOf(batches.getFirst().batch().start(), WAIT_FOR_A_TURN);
+    }
+    var saving = journal.append(batches.stream().map(NodeBatch::batch).toList(), parsed.schema());
+    order.pass(batches.getLast().batch().next());
+    Outcome outcome = saving.join();
     if (outcome instanceof Outcome.Saved && !isBinary(request) && hasEvents(batches)) {
       journal.sample(bytes);
     }
@@ -203,6 +215,10 @@ final class Ingest {
                   : readers.json().read(body, memory::reserve),
               readers.schema());
         });
+  }
+
+  private static boolean isPipelined(Request request) {
+    return request.header(BatchRequest.PIPELINED).isPresent();
   }
 
   private static boolean isBinary(Request request) {
