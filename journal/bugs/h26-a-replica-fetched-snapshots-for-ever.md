@@ -14,5 +14,5 @@ the replica's next entry had gone again. Even if it had not, the leader offered 
 The run that first showed it had installed 90 snapshots within eight rounds. It now installs 30 in all 25 rounds. On busy cores it still gave up, in its last check, at a replica that was installing nothing:
 each round reads every verdict again while the load goes on, and by then a minute was too short for 56 million. With the usual five rounds there are about a million.
 
-**Cost.** Meanwhile the leader keeps up to 64 MiB more on disk, and up to 16,384 more entries, or some 3 MB of heap. It keeps them until that bound if the follower dies on the way.
-A load that writes more than that during one restart would still outrun the replica. No format or message changes.
+**Cost.** Meanwhile the leader keeps up to a quarter of its free space more on disk, and up to 16,384 more entries, or some 3 MB of heap. It keeps them until that bound if the follower dies on the way.
+The bound on bytes was at first 64 MiB, and 73 MiB during one restart outran it (`TooManyFaultsTest`). No format or message changes.

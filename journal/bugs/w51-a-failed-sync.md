@@ -31,3 +31,10 @@ In one run on real processes, `strace` failed the sync of a local journal's fold
 ## Under load
 
 The fault check's `disk` held every promise in one run at `79fe7b6d`, with seed 865729, 552,051 events and 519,090 instances. It empties, rolls back, tears and corrupts disks. No scenario of it fails a sync.
+
+## A replica that never started again
+
+One run of this bug's reproduction, on full cores, stalled for 439 s and kept no logs. That is twenty sends of 20 s each, so the journal had stopped at the second replica's error, which it would if the first had never come back.
+
+Reading Ratis showed how. A leader whose write fails closes its log. Our replica then closes Ratis, which waits for its applying thread to reach the last commit. If that thread was starved, and reads the closed log only now, it spins for ever.
+`JournalTest.andIfACommittedEntryWasThenYetToBeApplied` forces that order, and hung. `RatisUpdater` now tells the thread to read no more. That this was the stall is an inference.

@@ -338,6 +338,22 @@ class JournalTest {
     }
   }
 
+  @Test
+  void andIfACommittedEntryWasThenYetToBeApplied() {
+    assertTimeoutPreemptively(
+        Cluster.PATIENCE,
+        () -> {
+          try (var cluster = Journals.cluster(root, 1).startAll()) {
+            feed(cluster, 0, 2);
+
+            RatisClose.itsLogWhileApplying(cluster.at(0));
+
+            feed(cluster, 2, 4);
+            assertHolds(cluster, 0, 0, 4);
+          }
+        });
+  }
+
   /** The election timeout is 150 ms here. */
   @Test
   void aLeaderIsElectedThoughAVoteTakesLongerToSaveThanTheElectionTimeout() throws Exception {

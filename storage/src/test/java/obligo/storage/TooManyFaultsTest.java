@@ -77,7 +77,6 @@ class TooManyFaultsTest {
   }
 
   @Test
-  @KnownBug(value = "H26-rest", fails = "the snapshots that it installed")
   void aReplicaNeedsOneSnapshotHoweverMuchIsWrittenWhileItInstallsThat() {
     var atStart = new AtomicReference<Runnable>(() -> {});
     try (var cluster =

@@ -475,6 +475,7 @@ public final class Member implements AutoCloseable {
     try (machine;
         server) {
       RatisCache.stopEviction(log());
+      RatisUpdater.stopAtOnce(division);
       division.close();
     }
   }

@@ -10,8 +10,8 @@ import obligo.storage.disk.ReplicaFolder;
  * next entry gone again, and would fetch snapshots for ever.
  */
 final class Purger {
-  /** A follower that needs more than this, or has died, must fetch a later snapshot. */
-  private static final long MOST_HELD_BYTES = 64 << 20;
+  /** A follower that needs more than these, or has died, must fetch a later snapshot. */
+  private static final int FREE_BYTES_FOR_EACH_HELD = 4;
 
   private static final int MOST_HELD_ENTRIES = 16_384;
 
@@ -30,10 +30,11 @@ final class Purger {
   /** A saved snapshot has replaced the entries up to this one. */
   void allowThrough(long index) throws IOException {
     allowed = index;
+    long mostBytes = disk.freeBytes() / FREE_BYTES_FOR_EACH_HELD;
     for (Sender sender : senders()) {
       long held = sender.heldFrom();
       if (held <= index
-          && (index - held > MOST_HELD_ENTRIES || disk.logBytes(held, index) > MOST_HELD_BYTES)) {
+          && (index - held > MOST_HELD_ENTRIES || disk.logBytes(held, index) > mostBytes)) {
         sender.holdFrom(Sender.NOTHING_HELD);
       }
     }

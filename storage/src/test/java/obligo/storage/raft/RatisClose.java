@@ -3,6 +3,7 @@ package obligo.storage.raft;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.channels.ClosedChannelException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import obligo.storage.Journal;
@@ -31,6 +32,38 @@ public final class RatisClose {
     } catch (ClosedChannelException _) {
       // The replica heard of the failure, and unlocked its folder first. Ratis only logs that.
     }
+  }
+
+  /** The same, while a committed entry is yet to be read, until the replica has begun to close. */
+  public static void itsLogWhileApplying(Journal journal)
+      throws IOException, InterruptedException, ReflectiveOperationException {
+    Member member = RatisMemory.memberOf(journal);
+    LeaderTerm term = member.leaderTerm().orElseThrow();
+    Thread test = Thread.currentThread();
+    var held = new CompletableFuture<Void>();
+    var release = new CompletableFuture<Void>();
+    while (!held.isDone()) {
+      var applied =
+          term.barrier()
+              .thenRun(
+                  () -> {
+                    if (!Thread.currentThread().equals(test)) {
+                      held.complete(null);
+                      release.join();
+                    }
+                  });
+      var _ = CompletableFuture.anyOf(held, applied).join();
+    }
+    var _ = term.barrier();
+    RaftLog log = member.log();
+    while (log.getLastCommittedIndex() < log.getNextIndex() - 1) {
+      Thread.sleep(1);
+    }
+    RatisCache.stopEviction(log);
+    log.close();
+    // A sleep that is too short would only let the test pass without the worst moment.
+    Thread.sleep(500);
+    release.complete(null);
   }
 
   /** The thread that evicts the cache asks for the log's lock just as it is told to stop. */
