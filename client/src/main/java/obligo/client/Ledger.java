@@ -419,8 +419,9 @@ public final class Ledger implements AutoCloseable {
     String answer;
     try {
       Call call = Call.repeatable(BATCHES_PATH, requestFor(entries), SILENCE_BEFORE_PROBING);
-      answer = seeker.text(
-          call.probing(positionPath), namesOnlyWhatItNeeds ? Seeker.FOREVER : WAIT_NAMING_ALL);
+      answer =
+          seeker.text(
+              call.probing(positionPath), namesOnlyWhatItNeeds ? Seeker.FOREVER : WAIT_NAMING_ALL);
     } catch (Unavailable noAnswer) {
       if (namesOnlyWhatItNeeds) {
         throw noAnswer;

@@ -78,7 +78,8 @@ class LedgerTest {
           }
           journal.handle(exchange);
         });
-    List<Event> large = LongStream.range(0, 10_000).mapToObj(it -> paid(it * 0x9E3779B97F4A7C15L)).toList();
+    List<Event> large =
+        LongStream.range(0, 10_000).mapToObj(it -> paid(it * 0x9E3779B97F4A7C15L)).toList();
     List<Batch> backlog = LongStream.range(0, 70).mapToObj(it -> Batch.sealed(it, large)).toList();
     try (Ledger ledger = open(Options.DEFAULT)) {
       for (Batch batch : backlog) {

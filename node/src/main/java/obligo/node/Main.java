@@ -19,6 +19,9 @@ import obligo.storage.SerialThread;
 public final class Main {
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
 
+  /** If all have restarted, those that only follow must leave the cores to those that catch up. */
+  private static final Duration AFTER_A_POWER_CUT = Duration.ofMinutes(1);
+
   private Main() {}
 
   /** Takes the deployment file and the name of the process. */
@@ -66,9 +69,13 @@ public final class Main {
   }
 
   private static void warmUp(BackgroundWarmup warmup, Host host, CoreWaits waits) {
+    boolean usuallyLeads = host.replicas().stream().anyMatch(Replica::isFirstSeat);
+    long fromNanos = System.nanoTime() + (usuallyLeads ? 0 : AFTER_A_POWER_CUT.toNanos());
     var process =
         new BackgroundWarmup.Signs(
-            () -> host.replicas().stream().allMatch(Replica::serving),
+            () ->
+                System.nanoTime() - fromNanos >= 0
+                    && host.replicas().stream().allMatch(Replica::serving),
             () -> host.replicas().stream().anyMatch(Replica::leading),
             waits::hasRoom);
     Thread.ofPlatform().name("warm-up").daemon().start(() -> warmup.run(process));

@@ -121,6 +121,10 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica, S
     return cluster.nameOf(address.participant());
   }
 
+  public boolean isFirstSeat() {
+    return address.replica() == 0;
+  }
+
   /** Whether it believes that it leads. One that has been deposed may not know yet. */
   public boolean leading() {
     return monitors.leading();

@@ -27,7 +27,8 @@ class RequestOrderTest {
   @Test
   void butNotForEver() throws InterruptedException {
     Thread orphan =
-        Thread.ofPlatform().start(() -> order.awaitTurnOf(new Position(9, 0), Duration.ofMillis(1)));
+        Thread.ofPlatform()
+            .start(() -> order.awaitTurnOf(new Position(9, 0), Duration.ofMillis(1)));
 
     assertThat(orphan.join(Duration.ofSeconds(50))).isTrue();
   }
