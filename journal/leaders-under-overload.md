@@ -24,9 +24,11 @@ Memory stayed within 4% of its start. The changes were not measured apart.
 
 A follower that has heard nothing for 400 ms sends a **pulse**, which the leader answers on its network thread. If no answer comes in 250 ms, `TCP_INFO` says whether the machine has acknowledged it.
 If not, the follower stands at 650 ms as before, whatever the load. If so, it waits for 600 ms times the **slowdown**: one more than the time that a process's threads waited for a core over the time that they ran, in its worst of the last ten seconds.
-That is at least 2 and at most 25. A process tells its peers of it while it can. A frozen process gathers no waiting, so a pause does not look like starvation.
+That is at least 2 and at most 25, and at most 3 while its cores are 15% idle. A process tells its peers of it while it can. A frozen process gathers no waiting, so a pause does not look like starvation.
 
-**The price:** a process that is frozen on a machine that runs is replaced after 1.2 s and not 0.65, and after up to 15 s if that machine was full.
+**A wrong guess.** We first went by the waiting alone, and took a process to have room if it waited under twice what it ran. But on 40 healthy machines that were 40% idle, threads waited three to six times as long as they ran, since all want a core when an epoch ends. No lead would ever have gone back.
+
+**The price:** a process that is frozen on a machine that runs is replaced after 1.2 to 1.8 s and not 0.65, and after up to 15 s if that machine was full.
 
 Four more things ended a lead, and each now allows for the slowdown:
 

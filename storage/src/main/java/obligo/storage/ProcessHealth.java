@@ -11,6 +11,9 @@ import java.util.concurrent.CompletableFuture;
 public interface ProcessHealth {
   ProcessHealth UNKNOWN = new ProcessHealth() {};
 
+  /** A process whose {@link #slowdown} is more than this is starved. */
+  int MOST_SLOWDOWN_WITH_ROOM = 3;
+
   /** How many times longer this process's work has lately taken for want of a core. At least 1. */
   default int slowdown() {
     return 1;

@@ -1,5 +1,7 @@
 package obligo.node.report;
 
+import static obligo.storage.ProcessHealth.MOST_SLOWDOWN_WITH_ROOM;
+
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,12 +16,20 @@ import java.util.Objects;
 /**
  * Measures how long a process's threads wait for a core, against how long they run. Linux counts
  * both for each thread. Elsewhere, and until it is sampled, it finds no waiting.
+ *
+ * <p>All processes want a core when an epoch ends, so on a machine that is a third idle they wait
+ * four times as long as they run. That passes within the epoch, and so counts for less.
  */
 public final class CoreWaits {
   private static final int SAMPLES_KEPT = 10;
 
   /** A process that hardly runs is not starved just because each brief run has had to wait. */
   private static final long LEAST_RUN_NANOS = Duration.ofMillis(20).toNanos();
+
+  private static final double LEAST_IDLE_SHARE = 0.15;
+
+  /** Idle cores do nothing for a process whose container has used up its quota. */
+  private static final int THROTTLED_SLOWDOWN = 15;
 
   private record Times(long runNanos, long waitNanos) {
     static final Times NONE = new Times(0, 0);
@@ -38,6 +48,7 @@ public final class CoreWaits {
   }
 
   private final Path threads;
+  private final IdleCores idleCores;
   private final Deque<Integer> slowdowns = new ArrayDeque<>();
   private Map<String, Times> byThread = Map.of();
   private volatile int worst = 1;
@@ -45,11 +56,12 @@ public final class CoreWaits {
   private volatile boolean hasRoom = true;
 
   public CoreWaits() {
-    this(Path.of("/proc/self/task"));
+    this(Path.of("/proc"));
   }
 
-  CoreWaits(Path threads) {
-    this.threads = threads;
+  CoreWaits(Path proc) {
+    this.threads = proc.resolve("self/task");
+    this.idleCores = new IdleCores(proc);
   }
 
   /** How many times longer its work took than with cores to spare, in the worst recent sample. */
@@ -62,7 +74,7 @@ public final class CoreWaits {
     return usual;
   }
 
-  /** Whether in the last sample it waited for less than twice what it ran. */
+  /** Whether in the last sample it could have done more. */
   public boolean hasRoom() {
     return hasRoom;
   }
@@ -82,12 +94,16 @@ public final class CoreWaits {
       }
     }
     byThread = now;
-    slowdowns.addLast(passed.slowdown());
+    int slowdown = passed.slowdown();
+    if (idleCores.takeShare() >= LEAST_IDLE_SHARE && slowdown < THROTTLED_SLOWDOWN) {
+      slowdown = Math.min(slowdown, MOST_SLOWDOWN_WITH_ROOM);
+    }
+    slowdowns.addLast(slowdown);
     if (slowdowns.size() > SAMPLES_KEPT) {
       slowdowns.removeFirst();
     }
     var sorted = slowdowns.stream().sorted().toList();
-    hasRoom = passed.slowdown() <= 2;
+    hasRoom = slowdown <= MOST_SLOWDOWN_WITH_ROOM;
     worst = sorted.getLast();
     usual = sorted.get(sorted.size() / 2);
   }

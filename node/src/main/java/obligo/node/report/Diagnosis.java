@@ -10,6 +10,7 @@ import obligo.node.report.ProcessReport.Lead;
 import obligo.node.report.Trouble.Cause;
 import obligo.sources.SourceStatus;
 import obligo.storage.DiskHealth;
+import obligo.storage.ProcessHealth;
 
 /** Finds troubles in what one process knows by itself, so it works with every link cut. */
 public final class Diagnosis {
@@ -20,7 +21,6 @@ public final class Diagnosis {
   private static final long STUCK_MS = 15_000;
 
   private static final long LATE_MS = 1_000;
-  private static final int STARVED_SLOWDOWN = 3;
   private static final long PROMISED_EPOCHS = 5;
   private static final int NODES_NAMED = 5;
 
@@ -91,7 +91,7 @@ public final class Diagnosis {
    */
   public static Optional<Trouble> ofCores(
       String process, int slowdown, List<ProcessReport.Replica> replicas, long epochMs) {
-    if (slowdown < STARVED_SLOWDOWN || replicas.stream().noneMatch(it -> isLate(it, epochMs))) {
+    if (slowdown <= ProcessHealth.MOST_SLOWDOWN_WITH_ROOM || replicas.stream().noneMatch(it -> isLate(it, epochMs))) {
       return Optional.empty();
     }
     return Optional.of(

@@ -11,11 +11,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class CoreWaitsTest {
-  @TempDir Path threads;
+  @TempDir Path proc;
 
   @Test
   void oneBadSecondCountsAtOnceForTheWorstAndIsForgottenAfterTen() throws IOException {
-    var waits = new CoreWaits(threads);
+    var waits = new CoreWaits(proc);
     count("1", 500, 100);
     waits.sample();
     waits.sample();
@@ -23,6 +23,7 @@ class CoreWaitsTest {
 
     count("1", 550, 600);
     count("2", 50, 400);
+    idleOfAHundredTicks(5);
     waits.sample();
     assertThat(waits.worstSlowdown()).isEqualTo(10);
     assertThat(waits.usualSlowdown()).isEqualTo(1);
@@ -34,8 +35,19 @@ class CoreWaitsTest {
   }
 
   @Test
+  void oneThatWaitsInBurstsBesideIdleCoresHasRoom() throws IOException {
+    var waits = new CoreWaits(proc);
+    count("1", 100, 500);
+    idleOfAHundredTicks(40);
+    waits.sample();
+
+    assertThat(waits.worstSlowdown()).isEqualTo(3);
+    assertThat(waits.hasRoom()).isTrue();
+  }
+
+  @Test
   void aProcessThatHardlyRunsIsNotStarved() throws IOException {
-    var waits = new CoreWaits(threads);
+    var waits = new CoreWaits(proc);
     count("1", 1, 15);
     waits.sample();
 
@@ -53,9 +65,18 @@ class CoreWaitsTest {
     assertThat(Diagnosis.ofCores("p", 5, idle, 100)).isEmpty();
   }
 
+  /** The process may use only the second core. The first is always idle. */
+  private void idleOfAHundredTicks(int idle) throws IOException {
+    Files.writeString(proc.resolve("self/status"), "Cpus_allowed:\t00000000,00000002\n");
+    Files.writeString(
+        proc.resolve("stat"),
+        "cpu  0 0 0 0\ncpu0 0 0 0 100 0 0 0 0 0 0\ncpu1 %d 0 0 %d 0 0 0 0 0 0\nctxt 7\n"
+            .formatted(100 - idle, idle));
+  }
+
   private void count(String thread, long ranMs, long waitedMs) throws IOException {
     Files.writeString(
-        Files.createDirectories(threads.resolve(thread)).resolve("schedstat"),
+        Files.createDirectories(proc.resolve("self/task/" + thread)).resolve("schedstat"),
         "%d %d 7%n".formatted(ranMs * 1_000_000, waitedMs * 1_000_000));
   }
 }

@@ -2,20 +2,18 @@ package obligo.storage.raft;
 
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.storage.ProcessHealth;
 
 /**
  * How a replica's process is doing. It is both a request and its reply, and is answered on the
  * thread that reads the network, so it waits for no disk and no other request.
  *
- * @param slowdown see {@link obligo.storage.ProcessHealth}
+ * @param slowdown see {@link ProcessHealth}
  * @param termLed the term in which it leads, or 0
  */
 record Pulse(int slowdown, boolean isWarm, long termLed) {
   /** This bounds the time for which a process that hangs can keep the lead. */
   static final int MOST_SLOWDOWN = 25;
-
-  /** A process that waits for longer than twice what it runs could not take on a monitor. */
-  private static final int MOST_SLOWDOWN_WITH_ROOM = 3;
 
   static Pulse read(ByteReader in) {
     return new Pulse(in.readBelow(MOST_SLOWDOWN + 1), in.readBool(), in.readVarint());
@@ -28,6 +26,6 @@ record Pulse(int slowdown, boolean isWarm, long termLed) {
   }
 
   boolean hasRoom() {
-    return slowdown <= MOST_SLOWDOWN_WITH_ROOM;
+    return slowdown <= ProcessHealth.MOST_SLOWDOWN_WITH_ROOM;
   }
 }
