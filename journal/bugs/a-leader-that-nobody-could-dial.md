@@ -1,6 +1,6 @@
 # A leader that nobody could dial
 
-**Partly fixed.** Found by a model that tested the core at 32e096cd.
+Found by a model that tested the core at 32e096cd.
 
 **How it showed.** A firewall dropped the connections that others had dialled to a partition's leader, while its own worked. It kept its lead, or got it back, and readers at other processes got its verdicts 11 to 20 s late.
 
@@ -14,4 +14,16 @@ With a reader at the leader itself, the longest delay was 5.5 s without this and
 
 **Cost.** A timer and a look at the socket once a second for each busy link, and a needless handshake, at most every 3 s, on one that loses many packets.
 
-**Still open:** the second, which the marked test in `DeafLeaderTest` calls "deaf leader". A follower could serve those readers, but would have to learn all that makes a leader refuse them. That was not tried. A way round: read at the leader, or stop it.
+**Fix of the second.** If a replica's HTTP port has given no answer for a second, the reader's process asks another replica of that partition. That pulls the leader's frames over their copy link, which works whoever dialled it. The leader's own reader serves them, so it refuses whatever it would over HTTP. The detour is tried only once a second, so a dead leader is passed over as fast as before.
+
+| other ways | why not |
+| --- | --- |
+| a follower serves from its own copy | it would have to learn all that makes a leader refuse readers |
+| a follower asks the leader over HTTP | it may be shut out too |
+| the leader stands down | its followers cannot tell whether others reach its HTTP port |
+
+**Test.** `DeafLeaderTest`, which was expected to fail. Its port is closed, and drops no packets.
+
+**Cost.** Such a read begins a second or two late, takes a round trip for each 128 KiB or so, and stays on the detour until it ends. A leader keeps 64 of them, and further ones make each other begin again from their cursors.
+
+**Still open.** `find`, `explain`, the console's lists and `status` still need the leader's HTTP port, and say that it did not answer.

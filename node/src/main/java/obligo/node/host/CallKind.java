@@ -19,7 +19,8 @@ enum CallKind {
   CALL_BACK,
   SILENCE,
   CLOSE_WITNESS,
-  SURVIVOR;
+  SURVIVOR,
+  STREAM;
 
   private static final CallKind[] ALL = values();
 

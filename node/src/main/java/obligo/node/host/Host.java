@@ -92,6 +92,7 @@ public final class Host implements AutoCloseable {
   private final IngestLease lease;
   private final ClockCalls clockCalls;
   private final SilenceCalls silences;
+  private final StreamCalls streams;
   private final AgreedClock clock;
   private volatile Optional<ChunkDates> chunkDates = Optional.empty();
   private final SinkReports sinks;
@@ -147,6 +148,7 @@ public final class Host implements AutoCloseable {
     clock =
         new AgreedClock(
             peers(), clockCalls::timeAt, () -> System.nanoTime() / 1_000_000, timeOfDayMs);
+    streams = new StreamCalls(lost.sparing(calls));
     control = new ControlCalls(name, cluster, lost.sparing(calls));
     lease =
         new IngestLease(
@@ -354,6 +356,7 @@ public final class Host implements AutoCloseable {
       case JOURNAL_ENDS -> JournalEnds.serve(caller, request, cluster.seats(), control.replica());
       case ORIGIN -> OriginCalls.serve(request, time);
       case CALL_BACK -> CallBacks.serve(caller, monitoring);
+      case STREAM -> streams.serve(request);
       case SILENCE -> silences.serve(request);
       case CLOSE_WITNESS ->
           CloseWitnesses.serve(
@@ -390,6 +393,10 @@ public final class Host implements AutoCloseable {
 
   public boolean watchesTheSinks() {
     return partition(0).filter(Replica::leading).isPresent();
+  }
+
+  public StreamCalls streams() {
+    return streams;
   }
 
   public SinkReports sinks() {

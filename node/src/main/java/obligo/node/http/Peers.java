@@ -33,6 +33,7 @@ import obligo.node.subscription.Halted;
 import obligo.node.subscription.NoRoom;
 import obligo.node.subscription.Tap;
 import obligo.node.subscription.UnknownToken;
+import obligo.node.subscription.Unreachable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +53,9 @@ final class Peers {
 
   /** Asks a process for what it leads itself, so that a request is never passed on twice. */
   static final String RELAYED = "Obligo-Relayed";
+
+  /** In a relayed read: the replica to read on its copy port, in place of the one that is asked. */
+  static final String DETOUR_TO = "Obligo-Detour-To";
 
   /** Where a request that is passed on came from. */
   static final String ORIGIN = "Obligo-Origin";
@@ -186,11 +190,22 @@ final class Peers {
 
   /** A process's replicas, as a source of verdicts. */
   Tap source(String process, String token) {
+    return source(process, Optional.empty(), token);
+  }
+
+  /** The same, or else another replica, which that process is to read on its copy port. */
+  Tap source(String process, Optional<String> detourTo, String token) {
     return query -> {
       HttpURLConnection connection =
           connect(process, "/v1/verdicts?" + query.toQueryString(), token, query.silenceMillis());
       connection.setRequestProperty("Accept", VerdictFrame.CONTENT_TYPE);
-      int status = connection.getResponseCode();
+      detourTo.ifPresent(other -> connection.setRequestProperty(DETOUR_TO, other));
+      int status;
+      try {
+        status = connection.getResponseCode();
+      } catch (IOException e) {
+        throw new Unreachable(process, e);
+      }
       if (status != 200) {
         String problem = problemIn(connection);
         if (status == 400 || status == CursorRefused.STATUS) {

@@ -21,6 +21,8 @@ import obligo.node.deployment.Settings;
 import obligo.node.host.Host;
 import obligo.node.host.PartitionReplica;
 import obligo.node.report.MissingVerdicts;
+import obligo.node.subscription.CopyLinkTap;
+import obligo.node.subscription.DetouringTap;
 import obligo.node.subscription.Halted;
 import obligo.node.subscription.LocalTap;
 import obligo.node.subscription.NoRoom;
@@ -56,6 +58,7 @@ final class Verdicts {
     this.cluster = host.cluster();
     this.peers = peers;
     this.leaders = new AtomicIntegerArray(cluster.layout().partitions());
+    host.streams().serveWith(CopyLinkTap.serving(this::local));
   }
 
   void read(Request request) throws IOException, InterruptedException {
@@ -67,6 +70,7 @@ final class Verdicts {
     }
     // Only a leader says that it has no room, since the process that asks then tries no further.
     if (request.relayed()
+        && request.header(Peers.DETOUR_TO).isEmpty()
         && host.partition(query.partition().orElse(0))
             .filter(PartitionReplica::leading)
             .isEmpty()) {
@@ -137,7 +141,7 @@ final class Verdicts {
       if (query.partition().orElse(partition) == partition) {
         subscription.add(
             query.withPartition(partition),
-            relayed ? List.of(local(partition)) : replicas(partition, request.token()),
+            relayed ? List.of(forAnotherProcess(partition, request)) : replicas(partition, request.token()),
             relayed ? Duration.ZERO : query.follow() ? forever : PATIENCE);
       }
     }
@@ -159,6 +163,33 @@ final class Verdicts {
     }
   }
 
+  private Tap forAnotherProcess(int partition, Request request) {
+    String wanted = request.header(Peers.DETOUR_TO).orElse(host.name());
+    if (wanted.equals(host.name())) {
+      return local(partition);
+    } else if (!seatsOf(partition).containsAll(List.of(wanted, host.name()))) {
+      throw Problem.unavailable("those processes do not share that partition");
+    }
+    return new CopyLinkTap(host.streams(), wanted);
+  }
+
+  private List<String> seatsOf(int partition) {
+    return cluster.seats().of(cluster.layout().hub(partition));
+  }
+
+  private Tap remote(int partition, String process, String token) {
+    List<Tap> detours =
+        seatsOf(partition).stream()
+            .filter(other -> !other.equals(process))
+            .map(
+                other ->
+                    other.equals(host.name())
+                        ? new CopyLinkTap(host.streams(), process)
+                        : peers.source(other, Optional.of(process), token))
+            .toList();
+    return new DetouringTap(peers.source(process, token), detours);
+  }
+
   private Tap local(int partition) {
     return new LocalTap(
         cluster,
@@ -170,9 +201,9 @@ final class Verdicts {
   /** A partition's replicas, the likely leader first. */
   private List<Tap> replicas(int partition, String token) {
     List<Tap> replicas = new ArrayList<>();
-    for (String process : cluster.seats().of(cluster.layout().hub(partition))) {
+    for (String process : seatsOf(partition)) {
       int seat = replicas.size();
-      Tap source = process.equals(host.name()) ? local(partition) : peers.source(process, token);
+      Tap source = process.equals(host.name()) ? local(partition) : remote(partition, process, token);
       replicas.add(
           query -> {
             Tap.Frames frames = source.open(query);

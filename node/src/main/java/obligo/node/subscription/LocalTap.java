@@ -129,6 +129,11 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
       return position.count() >= end ? new VerdictFrame.End() : new VerdictFrame.KeepAlive();
     }
 
+    @Override
+    public boolean hasReady() {
+      return !ready.isEmpty() || unsent.count() > 0;
+    }
+
     private VerdictFrame takeUnsent() {
       return new VerdictFrame.Verdicts(
           replica.number(), position.count() - unsent.span(), position.history(), unsent.build());

@@ -21,6 +21,11 @@ public interface Tap {
     /** Returns or throws within a few seconds. The last frame is an {@link VerdictFrame.End}. */
     VerdictFrame next() throws IOException;
 
+    /** Whether it has read more than it has returned, so that {@link #next} will not wait. */
+    default boolean hasReady() {
+      return false;
+    }
+
     /** The epoch before which the partition says that it may lack verdicts. */
     default OptionalLong missingBefore() {
       return OptionalLong.empty();
