@@ -22,16 +22,17 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class LateAfterAChangeTest {
   private static final String EVENTS = "event sale(n: int) ";
-  private static final String ENDLESS =
-      " rule endless on s: sale at a expect eventually sale(n == 1) at a";
+  private static final String KEPT =
+      " rule endless on s: sale at a expect eventually sale(n == 1) at a"
+ + " rule counted on s: sale at a expect count[0,0](sale(n == s.n) at a) >= 1";
   private static final String FIRST =
       EVENTS
           + "rule gone on s: sale at a expect s.n < 10 rule limit on s: sale at a expect s.n < 20"
-          + ENDLESS;
+          + KEPT;
   private static final String SECOND =
       EVENTS
           + "rule limit on s: sale at a expect s.n < 900 rule added on s: sale at a expect s.n < 5"
-          + ENDLESS;
+          + KEPT;
   private static final String SOURCES =
       "{'sources': [{'from': 'http', 'at': 'a', 'time': '/ts', 'lateness': '100ms', 'retry': '500ms', 'writers': ['w']}]}";
 
@@ -59,11 +60,11 @@ class LateAfterAChangeTest {
           "{'type': 'sale', 'n': 500, 'ts': '%s'}"
               .formatted(Instant.ofEpochMilli(100 * (start - 1)));
       assertThat(post(cluster, "/v1/nodes/a/events?writer=w", sale)).contains("\"late\":1");
-      Await.until("it is judged", () -> tick(cluster) && verdicts(cluster, "").size() == 2);
+      Await.until("it is judged", () -> tick(cluster) && verdicts(cluster, "").size() == 3);
 
       assertThat(verdicts(cluster, ""))
           .map(it -> it.get("rule").text() + " " + it.get("verdict").text())
-          .containsExactlyInAnyOrder("gone broken", "limit broken");
+          .containsExactlyInAnyOrder("gone broken", "limit broken", "counted met");
       assertThat(cluster.get("c", "/v1/counts").body()).contains("gone");
       assertThat(cluster.get("c", "/v1/failures?by=log&rule=gone").body())
           .contains("as it was then");
@@ -76,6 +77,9 @@ class LateAfterAChangeTest {
         assertThat(cluster.get("c", explain.formatted(rule, epoch)).body())
             .contains("\"outcome\":\"broken\"", "\"version\":1", "as it was then");
       }
+      assertThat(cluster.get("c", explain.formatted("counted", epoch)).body())
+          .contains("in their own epochs", "The trigger was late")
+          .doesNotContain("broken");
       assertThat(cluster.get("c", explain.formatted("gone", epoch - 1)).statusCode())
           .isEqualTo(404);
     }

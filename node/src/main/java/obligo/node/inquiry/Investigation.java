@@ -192,7 +192,7 @@ public final class Investigation {
         !late.isEmpty()
             && logged != null
             && logged.verdict() != Verdict.UNDECIDED
-            && Set.of("met", "broken").contains(story.outcome())
+            && Set.of("met", "broken", "undecided").contains(story.outcome())
             && !story.outcome().equals(VerdictJson.word(logged.verdict()));
     return explanation(trigger, differs ? InstanceHistory.untold(MOVED) : story, logged, late);
   }
