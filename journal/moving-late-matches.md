@@ -20,7 +20,9 @@ Lists of late events did not say whether a time is exact, since by arrival it is
 ## How it was checked
 
 `RelocationTest` has 20 formulas, with counts, sums, `until`, `since`, `before`, `after` and steps, at one node, a group and `here`. A third of the triggers and matches come late. Half of the seeds use the store, and half have a failover.
-Each verdict is compared with that of a run in which every event is on time. In 300 seeds, with 300,000 instances, none differed. For the 13 formulas with no sum, order or step, none was `undecided` unless the store was used.
+Each verdict is compared with that of a run in which every event is on time. In 600 seeds, with 600,000 instances, none differed. For the 13 formulas with no sum, order or step, none was `undecided` unless the store was used.
+
+Half of those seeds were first run after the last change. The random cases of `LateMatchesTest` and `LateTriggersTest` also passed in 300 seeds each.
 
 Two wrong guesses showed there.
 

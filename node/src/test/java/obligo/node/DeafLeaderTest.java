@@ -19,7 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class DeafLeaderTest {
   private static final String PATH = "/v1/verdicts";
-  private static final String RULES = "event ask(id: int) rule small on q: ask at all expect q.id < 0";
+  private static final String RULES =
+      "event ask(id: int) rule small on q: ask at all expect q.id < 0";
 
   /** Every other process has a wrong HTTP port for log-0, which leads a partition. */
   @Test
@@ -40,17 +41,20 @@ class DeafLeaderTest {
                   && "log-0".equals(cluster.status("log-0").partitions().getFirst().ledBy()));
       ask(cluster, 0);
       Await.until("all are logged", () -> cluster.get("log-0", PATH).body().lines().count() == 3);
-      List<String> logged = cluster.get("log-0", PATH).body().lines().map(DeafLeaderTest::nameOf).toList();
+      List<String> logged =
+          cluster.get("log-0", PATH).body().lines().map(DeafLeaderTest::nameOf).toList();
 
       for (String reader : List.of("a", "log-1")) {
         var answer = cluster.get(reader, PATH);
         assertThat(answer.statusCode()).as(answer.body()).isEqualTo(200);
-        assertThat(answer.body().lines().map(DeafLeaderTest::nameOf)).containsExactlyInAnyOrderElementsOf(logged);
+        assertThat(answer.body().lines().map(DeafLeaderTest::nameOf))
+            .containsExactlyInAnyOrderElementsOf(logged);
       }
 
       var follow = cluster.request("a", PATH + "?follow=true", cluster.token).build();
       try (var lines = cluster.http.send(follow, BodyHandlers.ofLines()).body()) {
-        var verdicts = lines.filter(it -> it.contains("broken")).map(DeafLeaderTest::nameOf).iterator();
+        var verdicts =
+            lines.filter(it -> it.contains("broken")).map(DeafLeaderTest::nameOf).iterator();
         List<String> read = new ArrayList<>();
         while (read.size() < 6) {
           read.add(verdicts.next());

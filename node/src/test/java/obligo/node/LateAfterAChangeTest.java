@@ -24,7 +24,7 @@ class LateAfterAChangeTest {
   private static final String EVENTS = "event sale(n: int) ";
   private static final String KEPT =
       " rule endless on s: sale at a expect eventually sale(n == 1) at a"
- + " rule counted on s: sale at a expect count[0,0](sale(n == s.n) at a) >= 1";
+          + " rule counted on s: sale at a expect count[0,0](sale(n == s.n) at a) >= 1";
   private static final String FIRST =
       EVENTS
           + "rule gone on s: sale at a expect s.n < 10 rule limit on s: sale at a expect s.n < 20"

@@ -141,7 +141,9 @@ final class Verdicts {
       if (query.partition().orElse(partition) == partition) {
         subscription.add(
             query.withPartition(partition),
-            relayed ? List.of(forAnotherProcess(partition, request)) : replicas(partition, request.token()),
+            relayed
+                ? List.of(forAnotherProcess(partition, request))
+                : replicas(partition, request.token()),
             relayed ? Duration.ZERO : query.follow() ? forever : PATIENCE);
       }
     }
@@ -203,7 +205,8 @@ final class Verdicts {
     List<Tap> replicas = new ArrayList<>();
     for (String process : seatsOf(partition)) {
       int seat = replicas.size();
-      Tap source = process.equals(host.name()) ? local(partition) : remote(partition, process, token);
+      Tap source =
+          process.equals(host.name()) ? local(partition) : remote(partition, process, token);
       replicas.add(
           query -> {
             Tap.Frames frames = source.open(query);
