@@ -28,4 +28,15 @@ A lone bad line that is followed by a record of its time is the same input in bo
 
 ## Checks
 
-The simulator of sources has a family of seeds for each of the four cases. Its processes now keep and tell their refusals with the real class.
+The simulator of sources has a family of seeds for each of the four cases. Its processes now keep and tell their refusals with the real class. The seeds 1 to 1,000 of each family hold, as do those of the general one. With the fixes taken out, these of the first 40 seeds fail:
+
+| family | seeds that fail |
+| --- | --- |
+| a hole across a failover | 8, all with named writers. `DroppedPostsTest` has `"any"` too |
+| posts that got 503 | 4 |
+| a bad line that shares its time | 26 |
+| a token revoked after a failover | 40 |
+
+The general family still excuses a drop that follows another fault, since a leap in the writer's own times ends its run.
+
+One run of `faultcheck/run --scenario pause --sources http --nodes 4 --rate 200 --lean --seed 27000`, on four fully busy cores, had 41,124 instances and no wrong or `undecided` verdict. It failed two checks of delay, where `dacec842` fails one. Its paused leaders were replaced seconds later or not at all, which is a matter of elections. So the run does not show what these changes cost.

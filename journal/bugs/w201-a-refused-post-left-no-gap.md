@@ -5,7 +5,7 @@
 **Cause.** The node waited for `retry`, and then took the writer's silence for absence, though it had read the post's times.
 
 **Fix.** The node reads what it can of a refused post, and saves its span of time as a [doubt](../writers-and-watermarks.md#doubts). That is withdrawn when the post's first and last good records are saved, so it may return in parts, and without its bad line.
-A post with no good record is known by its times. Of one that is too large, the first 16 KiB are read, also at a process that only passes posts on.
+A post with no good record was known by its times, and [is now always a gap](../signs-of-loss.md#a-bad-line). Of one that is too large, the first 16 KiB are read, also at a process that only passes posts on.
 
 To save the good lines and refuse the bad one would have broken "all or none", on which writers rely when they send again.
 
