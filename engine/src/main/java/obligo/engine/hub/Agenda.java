@@ -76,6 +76,7 @@ final class Agenda {
   private final List<RoutedBatch> awake = new ArrayList<>();
   private final Map<Lane, Forwarding> unsent = new LinkedHashMap<>();
   private final Rounds rounds = new Rounds();
+private final LateList behind = new LateList();
   private long dueMs = Long.MAX_VALUE;
   private final Present present = new Present();
   private long workDone;
@@ -262,7 +263,7 @@ final class Agenda {
         prefetch(woken.subList(i, Math.min(woken.size(), i + BUNCH)));
       }
       RoutedBatch batch = woken.get(i);
-      if (!batch.answer()) {
+      if (!batch.answer(behind)) {
         list(batch);
       }
       workDone += batch.lateNodes() / LATE_NODES_A_PART;

@@ -2,7 +2,7 @@ package obligo.engine.hub;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
+
 import java.util.List;
 import java.util.function.Consumer;
 import obligo.model.Epochs;
@@ -28,8 +28,7 @@ final class Legs {
   private static final int LAST = 1;
   private static final int WIDTH = 2;
   private static final int SMALLEST = 8;
-  private static final Comparator<Coverage.Late> BY_NODE =
-      Comparator.comparingInt(Coverage.Late::node).thenComparingLong(Coverage.Late::through);
+  
 
   private Group[] groups = new Group[SMALLEST];
   private Leg[] legs = new Leg[SMALLEST];
@@ -98,7 +97,7 @@ final class Legs {
   }
 
   /** A leg that was added later may begin below what has been told, which stands all the same. */
-  Coverage coverage(Coverage told) {
+  Coverage coverage(Coverage told, LateList behind) {
     long least = Epochs.FOREVER;
     boolean isInStep = told.late().isEmpty();
     for (int leg = 0; leg < size; leg++) {
@@ -106,7 +105,7 @@ final class Legs {
       isInStep &= groups[leg].isInStep();
     }
     long through = Math.max(least, told.through());
-    return new Coverage(through, isInStep ? List.of() : late(told, least, through));
+    return new Coverage(through, isInStep ? List.of() : late(told, least, through, behind));
   }
 
   /**
@@ -130,37 +129,21 @@ final class Legs {
     return new Coverage(Epochs.FOREVER, late);
   }
 
-  private List<Coverage.Late> late(Coverage told, long least, long through) {
-    List<Coverage.Late> behind = new ArrayList<>();
-    told.late().forEach(was -> behind.add(new Coverage.Late(was.node(), least)));
+  private List<Coverage.Late> late(Coverage told, long least, long through, LateList behind) {
+    
+    told.late().forEach(was -> behind.add(was.node(), least));
     for (int leg = 0; leg < size; leg++) {
       for (Coverage.Late late : groups[leg].late()) {
         long epoch = covered(leg, late.through());
         if (epoch >= least) {
           break;
         } else if (legs[leg].asks(late.node())) {
-          behind.add(new Coverage.Late(late.node(), epoch));
+          behind.add(late.node(), epoch);
         }
       }
     }
-    behind.sort(BY_NODE);
-    List<Coverage.Late> late = new ArrayList<>();
-    int next = 0;
-    int previous = -1;
-    for (Coverage.Late each : behind) {
-      if (each.node() == previous) {
-        continue;
-      }
-      previous = each.node();
-      boolean wasLate = next < told.late().size() && told.late().get(next).node() == each.node();
-      long epoch =
-          Math.max(each.through(), wasLate ? told.late().get(next++).through() : told.through());
-      if (epoch < through) {
-        late.add(new Coverage.Late(each.node(), epoch));
-      }
-    }
-    return late;
-  }
+    return behind.take(told, through);
+}
 
   /** How far a leg's rows are covered at a node that has answered through an epoch. */
   private long covered(int leg, long epoch) {

@@ -181,7 +181,7 @@ final class RoutedBatch {
    * Sends an answer if one is due, and releases the legs that are finished. False if that must be
    * put off for want of credit.
    */
-  boolean answer() {
+  boolean answer(LateList behind) {
     isAwake = false;
     if (ended || reply.isCancelled()) {
       ended = true;
@@ -198,7 +198,7 @@ final class RoutedBatch {
     Coverage coverage =
         gaps != null && gaps.hasClosedPlace()
             ? legs.coverageByNode(told, rows.nodes())
-            : legs.coverage(told);
+            : legs.coverage(told, behind);
     ended = coverage.least() == Epochs.FOREVER;
     if (ended) {
       legs.releaseAll();

@@ -17,13 +17,14 @@ class LaggardsTest {
   private final Group group =
       new Group(agenda, IntStream.range(0, MEMBERS).toArray(), new long[MEMBERS]);
   private final Legs ofAll = legsAsking(_ -> true);
-  private long nowMs;
+  private final LateList behind = new LateList();
+private long nowMs;
 
   @Test
   void aBatchNamesFewOfThoseThatMoveAndWaitsForTheRest() {
     fallBehind();
 
-    Coverage coverage = ofAll.coverage(Coverage.NOTHING);
+    Coverage coverage = ofAll.coverage(Coverage.NOTHING, behind);
 
     assertThat(coverage.late()).hasSize(Laggards.MOST_NAMED);
     assertThat(coverage.least()).isEqualTo(20);
@@ -35,21 +36,21 @@ class LaggardsTest {
     Legs ofSome = legsAsking(node -> node == 50 || node >= SLOW);
     fallBehind();
 
-    assertThat(ofSome.coverage(Coverage.NOTHING).through()).isEqualTo(210);
-    assertThat(ofSome.coverage(Coverage.NOTHING).late()).containsExactly(new Coverage.Late(50, 70));
+    assertThat(ofSome.coverage(Coverage.NOTHING, behind).through()).isEqualTo(210);
+    assertThat(ofSome.coverage(Coverage.NOTHING, behind).late()).containsExactly(new Coverage.Late(50, 70));
   }
 
   @Test
   void allAreNamedOnceTheyAreSilentThoughNobodySpeaks() {
     fallBehind();
-    Coverage told = ofAll.coverage(Coverage.NOTHING);
+    Coverage told = ofAll.coverage(Coverage.NOTHING, behind);
 
     for (long untilMs = nowMs + 1_500; agenda.dueMs() < untilMs; ) {
       agenda.answer(agenda.dueMs());
     }
 
-    assertThat(ofAll.coverage(told).through()).isEqualTo(210);
-    assertThat(ofAll.coverage(told).late())
+    assertThat(ofAll.coverage(told, behind).through()).isEqualTo(210);
+    assertThat(ofAll.coverage(told, behind).late())
         .containsExactlyElementsOf(
             IntStream.range(0, SLOW).mapToObj(node -> new Coverage.Late(node, 20 + node)).toList());
   }
@@ -59,10 +60,10 @@ class LaggardsTest {
     fallBehind();
     nowMs += 2_000;
     agenda.answer(nowMs);
-    Coverage told = ofAll.coverage(Coverage.NOTHING);
+    Coverage told = ofAll.coverage(Coverage.NOTHING, behind);
 
     reach(node -> node < SLOW ? 25 + node : 220);
-    Coverage next = ofAll.coverage(told);
+    Coverage next = ofAll.coverage(told, behind);
 
     for (int node = 0; node < MEMBERS; node++) {
       int[] place = {node};
