@@ -76,7 +76,7 @@ final class Agenda {
   private final List<RoutedBatch> awake = new ArrayList<>();
   private final Map<Lane, Forwarding> unsent = new LinkedHashMap<>();
   private final Rounds rounds = new Rounds();
-private final LateList behind = new LateList();
+  private final LateList behind = new LateList();
   private long dueMs = Long.MAX_VALUE;
   private final Present present = new Present();
   private long workDone;

@@ -2,7 +2,6 @@ package obligo.engine.hub;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-
 import java.util.List;
 import java.util.function.Consumer;
 import obligo.model.Epochs;
@@ -28,7 +27,6 @@ final class Legs {
   private static final int LAST = 1;
   private static final int WIDTH = 2;
   private static final int SMALLEST = 8;
-  
 
   private Group[] groups = new Group[SMALLEST];
   private Leg[] legs = new Leg[SMALLEST];
@@ -130,7 +128,7 @@ final class Legs {
   }
 
   private List<Coverage.Late> late(Coverage told, long least, long through, LateList behind) {
-    
+
     told.late().forEach(was -> behind.add(was.node(), least));
     for (int leg = 0; leg < size; leg++) {
       for (Coverage.Late late : groups[leg].late()) {
@@ -143,7 +141,7 @@ final class Legs {
       }
     }
     return behind.take(told, through);
-}
+  }
 
   /** How far a leg's rows are covered at a node that has answered through an epoch. */
   private long covered(int leg, long epoch) {

@@ -18,7 +18,7 @@ class LaggardsTest {
       new Group(agenda, IntStream.range(0, MEMBERS).toArray(), new long[MEMBERS]);
   private final Legs ofAll = legsAsking(_ -> true);
   private final LateList behind = new LateList();
-private long nowMs;
+  private long nowMs;
 
   @Test
   void aBatchNamesFewOfThoseThatMoveAndWaitsForTheRest() {
@@ -37,7 +37,8 @@ private long nowMs;
     fallBehind();
 
     assertThat(ofSome.coverage(Coverage.NOTHING, behind).through()).isEqualTo(210);
-    assertThat(ofSome.coverage(Coverage.NOTHING, behind).late()).containsExactly(new Coverage.Late(50, 70));
+    assertThat(ofSome.coverage(Coverage.NOTHING, behind).late())
+        .containsExactly(new Coverage.Late(50, 70));
   }
 
   @Test

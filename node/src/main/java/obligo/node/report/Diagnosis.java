@@ -91,7 +91,8 @@ public final class Diagnosis {
    */
   public static Optional<Trouble> ofCores(
       String process, int slowdown, List<ProcessReport.Replica> replicas, long epochMs) {
-    if (slowdown <= ProcessHealth.MOST_SLOWDOWN_WITH_ROOM || replicas.stream().noneMatch(it -> isLate(it, epochMs))) {
+    if (slowdown <= ProcessHealth.MOST_SLOWDOWN_WITH_ROOM
+        || replicas.stream().noneMatch(it -> isLate(it, epochMs))) {
       return Optional.empty();
     }
     return Optional.of(
