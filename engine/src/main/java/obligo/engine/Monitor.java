@@ -45,14 +45,6 @@ public interface Monitor {
     return false;
   }
 
-  /**
-   * Whether its epochs wait because instances have piled up for an absent node. It may then work
-   * hard to put those away, but its own ledger is not what it lags for.
-   */
-  default boolean isHeldUpByAnAbsentNode() {
-    return false;
-  }
-
   /** Whether it starts no instances because the log has no room for them. */
   default boolean logIsFull() {
     return false;

@@ -9,6 +9,7 @@ import obligo.engine.durable.DurablePath;
 import obligo.engine.durable.rows.Durability;
 import obligo.engine.durable.rows.DurableContext;
 import obligo.engine.explain.Recollection;
+import obligo.engine.gate.Effort;
 import obligo.engine.gate.Overflow;
 import obligo.engine.gate.Pressure;
 import obligo.engine.heap.KeyRoom;
@@ -53,6 +54,15 @@ public final class NodeMonitor implements Monitor {
   /** The owner has one part in so many of its budget while the settler is behind the present. */
   private static final int OWNERS_PART = 8;
 
+  /**
+   * A step takes in obligations for so many budgets of work. With no bound, a long step would be
+   * followed by a longer one, until peers took this monitor for absent.
+   */
+  private static final long STEPS_OF_READING = 4;
+
+  /** A log that has taken nothing for longer is away, and no pause of the ledger would help it. */
+  private static final int SLOW_LOG_MS = 5_000;
+
   private final MonitorContext context;
   private final int hub;
   private final SavedEpochs journal;
@@ -67,6 +77,7 @@ public final class NodeMonitor implements Monitor {
   private final Transport transport;
   private final JournalRelease release;
   private final RecordTimer records = new RecordTimer();
+  private final Effort effort = new Effort();
   private final SaveTimes saves = new SaveTimes();
   private final Durability durability;
   private @Nullable DurablePath durable;
@@ -77,6 +88,8 @@ public final class NodeMonitor implements Monitor {
   private Schema schema;
   private List<Long> bookmark = List.of();
   private long nowMs;
+  private long readUntilWork;
+  private long declaredAtMs = Long.MIN_VALUE;
   private long oldestNews = RecordTimer.NEVER;
   private Consumer<Standing> watcher = _ -> {};
   private Runnable afterAStep = () -> {};
@@ -139,6 +152,7 @@ public final class NodeMonitor implements Monitor {
     nowMs = timeMs;
     sessions.setHasty(saves.callForHaste());
     records.setHasty(saves.callForHaste());
+    readUntilWork = settler.workDone() + STEPS_OF_READING * context.limits().workAStep();
     sessions.deliver(nowMs);
     Producers.requireStanding(producer);
     // The log fences only in reply to records, which an idle node does not write.
@@ -240,7 +254,19 @@ public final class NodeMonitor implements Monitor {
     if (!isBehind && !settler.isBehind()) {
       sessions.reach(journal.closed() ? Epochs.FOREVER : journal.next());
     }
-    return isLeft || isBehind || leased.hasDeferred() ? nowMs : dueMs;
+    long workAtMs = isLeft || isBehind || leased.hasDeferred() ? nowMs : dueMs;
+    declaredAtMs = producer.pending().firstIncomplete() > started ? nowMs : declaredAtMs;
+    noteEffort(workAtMs <= nowMs);
+    return workAtMs;
+  }
+
+  /** A monitor that waits for other nodes must not hold up its ledger, which theirs may await. */
+  private void noteEffort(boolean hasWorkLeft) {
+    boolean hasASlowLog = producer.congested() && declaredAtMs > nowMs - SLOW_LOG_MS;
+    effort.note(hasWorkLeft || hasASlowLog, nowMs);
+    if (isHeldUpByAnAbsentNode()) {
+      effort.reset();
+    }
   }
 
   /** Any release would replace the old core's checkpoint, so none comes while that is needed. */
@@ -337,7 +363,8 @@ public final class NodeMonitor implements Monitor {
     return new Pressure(
         new KeyRoom(most, settler.typesBeyond(most)),
         owner == null ? Overflow.NONE : owner.overflow(),
-        settler.isAwaited());
+        settler.isAwaited(),
+        effort.isFlatOut() ? producer.pending().firstIncomplete() : Epochs.FOREVER);
   }
 
   /** The same, told at each step, with or without a lease. */
@@ -370,7 +397,7 @@ public final class NodeMonitor implements Monitor {
     return (owner != null && owner.isRecovering()) || sessions.hasHadABacklogLately();
   }
 
-  @Override
+  /** Whether it is behind only since what waits for an absent node must be stored, or fills it. */
   public boolean isHeldUpByAnAbsentNode() {
     return owner != null
         && durable != null
@@ -420,6 +447,11 @@ public final class NodeMonitor implements Monitor {
     @Override
     public boolean hasRoom() {
       return settler.hasRoom();
+    }
+
+    @Override
+    public boolean hasTime() {
+      return settler.workDone() < readUntilWork;
     }
 
     @Override

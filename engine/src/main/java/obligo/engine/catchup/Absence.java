@@ -4,6 +4,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import obligo.engine.owner.Awaited;
+import obligo.model.Epochs;
+import obligo.planner.Need;
 import obligo.planner.Values;
 import obligo.protocol.Obligations;
 import obligo.protocol.Question;
@@ -41,6 +43,22 @@ record Absence(Set<Source> sources, Probe probe) {
     Obligations at(int node, long epoch) {
       var batch = new Obligations(new int[] {node});
       batch.add(batch.number(question), keyHigh, keyLow, arguments, epoch, epoch);
+      batch.setOverdue();
+      return batch;
+    }
+
+    /** A batch whose answers tell how far the node is, from this epoch on. Nothing has its key. */
+    Obligations onFrom(int node, long from) {
+      // An obligation that needs any one match is told of silence only at its end.
+      Need need = question.need() == Need.ANY ? Need.EPOCHS : question.need();
+      var batch = new Obligations(new int[] {node});
+      batch.add(
+          batch.number(new Question(question.query(), need)),
+          ~keyHigh,
+          keyLow,
+          arguments,
+          from,
+          Epochs.FOREVER);
       batch.setOverdue();
       return batch;
     }

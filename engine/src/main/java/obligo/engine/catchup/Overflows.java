@@ -2,90 +2,119 @@ package obligo.engine.catchup;
 
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
+import obligo.engine.gate.IngestGate.Shortage;
 import obligo.engine.gate.Overflow;
-import obligo.engine.owner.Awaited;
 import obligo.engine.owner.InstanceHolder;
 import obligo.engine.owner.SlowLanes.Rule;
 import obligo.engine.owner.Waits;
 import obligo.engine.rules.Plans;
 import obligo.engine.rules.RecentPast;
 import obligo.language.Trigger;
+import obligo.model.Epochs;
 import obligo.planner.RulePlan;
 import obligo.protocol.Answers;
 import obligo.protocol.Peers;
 
 /**
- * Finds out whether a pause of the ledger would make room for held instances. That is so only while
- * the nodes that open ones await go on. Those say nothing until a window ends, so they are probed.
+ * Finds out whether a pause of the ledger would help instances that wait for room, or for a peer
+ * that is short of time. That is so only while the nodes that open ones await go on. Those say
+ * nothing until a window ends, so they are probed.
  */
 final class Overflows {
   /** A ledger is never paused for longer windows than this. The store takes their instances. */
   private static final int LONGEST_NEAR_WINDOW = 2 * RecentPast.STORED_AGE_EPOCHS - 1;
 
-  /** Nodes must go on by so many while this one is paused. That is a little less than usual. */
-  private static final int EPOCHS_A_REVIEW = 4;
+  /** A node that has got no further for so long has stopped, and is not just being refused too. */
+  private static final int STOPPED_MS = 3_000;
+
+  /** A peer that works off another's absence answers sooner than this. */
+  private static final int SLOW_ANSWER_MS = 30_000;
+
+  /** So many of the slabs and jobs that await slow peers stand for them all. */
+  private static final int SAMPLED_HOLDERS = 8;
 
   private final OwnerContext owner;
   private final Supplier<List<InstanceHolder>> holders;
-  private final Map<Absence.Source, Peers.Inquiry> unanswered = new HashMap<>();
+  private final SlowPeers slowPeers;
+  private final Map<Absence.Source, Progress> probed = new HashMap<>();
 
-  /** The epoch that the last review probed for, if it had an open instance to go by. */
-  private long probed;
-
-  private boolean hasProbed;
-
-  Overflows(OwnerContext owner, Supplier<List<InstanceHolder>> holders) {
+  Overflows(OwnerContext owner, Supplier<List<InstanceHolder>> holders, SlowPeers slowPeers) {
     this.owner = owner;
     this.holders = holders;
+    this.slowPeers = slowPeers;
   }
 
   /**
-   * Call this about twice a second.
+   * Call this or {@link #rest} about twice a second.
    *
-   * @param firstEpochs the first held epoch of each rule that waits for room
+   * @param withoutRoom the first held epoch of each rule that waits for room
    * @param nextEpoch the first that the journal lacks
    */
-  Overflow review(Map<Rule, Long> firstEpochs, long nextEpoch) {
-    List<Rule> near = firstEpochs.keySet().stream().filter(this::isNear).toList();
-    boolean haveGoneOn = hasProbed && unanswered.isEmpty();
-    unanswered.values().forEach(Peers.Inquiry::cancel);
-    unanswered.clear();
-    hasProbed = false;
-    if (near.isEmpty()) {
-      probed = 0;
-      return Overflow.NONE;
-    }
-    long lastNeeded =
-        Collections.min(near.stream().map(firstEpochs::get).toList()) + LONGEST_NEAR_WINDOW;
+  Overflow review(Map<Rule, Long> withoutRoom, long nextEpoch) {
     // Nodes that are paused for this keep enough epochs in hand for the one that is furthest
     // behind.
-    boolean isLong = lastNeeded < nextEpoch - LONGEST_NEAR_WINDOW;
-    long further = probed + (haveGoneOn ? EPOCHS_A_REVIEW : 0);
-    probed = isLong ? lastNeeded : Math.max(further, nextEpoch - 1 - Waits.OVERDUE_EPOCHS);
-    holders.get().forEach(holder -> probe(holder.awaitedByOne()));
-    return haveGoneOn
-        ? new Overflow(near.stream().map(this::typeOf).collect(toUnmodifiableSet()), isLong)
-        : Overflow.NONE;
-  }
-
-  private void probe(List<Awaited> awaited) {
-    if (awaited.isEmpty()) {
-      return;
+    long longBefore = nextEpoch - 2 * LONGEST_NEAR_WINDOW;
+    Map<Rule, Long> late = atSlowPeers();
+    Map<Rule, Long> waiting = new HashMap<>(withoutRoom);
+    late.keySet().removeIf(rule -> !isNear(rule));
+    waiting.keySet().removeIf(rule -> !isNear(rule));
+    if (waiting.isEmpty() && late.isEmpty()) {
+      return rest();
     }
-    hasProbed = true;
-    Absence absence = Absence.of(awaited);
-    for (Absence.Source source : absence.sources()) {
-      if (source.node() != owner.node() && !unanswered.containsKey(source)) {
-        var question = absence.probe().at(source.node(), probed);
-        unanswered.put(
-            source, owner.peers().ask(source.participant(), question, new Reply(source)));
+    // A probe queues at a slow peer too, so it must leave long before it is needed.
+    late.values().removeIf(epoch -> epoch >= longBefore);
+    late.forEach((rule, epoch) -> waiting.merge(rule, epoch, Math::min));
+    long first = waiting.values().stream().reduce(Epochs.FOREVER, Math::min);
+    boolean isLong = first < longBefore;
+    long needed = isLong ? first + LONGEST_NEAR_WINDOW : nextEpoch - 1 - Waits.OVERDUE_EPOCHS;
+    List<Absence> awaited =
+        holders.get().stream()
+            .map(InstanceHolder::awaitedByOne)
+            .filter(each -> !each.isEmpty())
+            .map(Absence::of)
+            .toList();
+    boolean wouldHelp = !awaited.isEmpty();
+    for (Absence absence : awaited) {
+      for (Absence.Source source : absence.sources()) {
+        if (source.node() != owner.node()) {
+          Progress progress =
+              probed.computeIfAbsent(source, _ -> new Progress(source, absence.probe(), needed));
+          wouldHelp &= progress.through >= needed && (isLong || progress.goesOn());
+        }
       }
     }
+    Set<Integer> types = waiting.keySet().stream().map(this::typeOf).collect(toUnmodifiableSet());
+    Shortage shortage = late.isEmpty() ? Shortage.INSTANCES : Shortage.PEERS_TIME;
+    return wouldHelp ? new Overflow(types, isLong, shortage) : Overflow.NONE;
+  }
+
+  /** For when no pause of the ledger is called for. */
+  Overflow rest() {
+    probed.values().forEach(each -> each.inquiry.cancel());
+    probed.clear();
+    return Overflow.NONE;
+  }
+
+  /** The first epoch of each rule that has long been waiting for the answer of a slow peer. */
+  private Map<Rule, Long> atSlowPeers() {
+    Map<Rule, Long> firstEpochs = new HashMap<>();
+    long askedByMs = owner.clock().getAsLong() - SLOW_ANSWER_MS;
+    if (!slowPeers.isEmpty()) {
+      holders.get().stream()
+          .filter(holder -> holder.startedMs() <= askedByMs && slowPeers.areAwaitedBy(holder))
+          .limit(SAMPLED_HOLDERS)
+          .forEach(
+              holder ->
+                  holder.visit(
+                      (epoch, _, rule) ->
+                          firstEpochs.merge(new Rule(holder.version(), rule), epoch, Math::min)));
+    }
+    return firstEpochs;
   }
 
   private boolean isNear(Rule rule) {
@@ -100,17 +129,30 @@ final class Overflows {
     return owner.plans().version(rule.version()).rule(rule.number());
   }
 
-  private final class Reply implements Peers.Listener {
-    private final Absence.Source source;
+  /** How far one node is known to be. */
+  private final class Progress implements Peers.Listener {
+    private final long from;
+    private final Peers.Inquiry inquiry;
+    private long through = -1;
+    private long advancedAtMs = Long.MIN_VALUE;
 
-    Reply(Absence.Source source) {
-      this.source = source;
+    /** It learns nothing of a node that has yet to reach this epoch. */
+    Progress(Absence.Source source, Absence.Probe probe, long epoch) {
+      from = Math.max(0, epoch);
+      inquiry = owner.peers().ask(source.participant(), probe.onFrom(source.node(), from), this);
     }
 
+    boolean goesOn() {
+      return advancedAtMs > owner.clock().getAsLong() - STOPPED_MS;
+    }
+
+    /** The first answers say where the node is, and only later ones that it goes on. */
     @Override
     public void answered(Answers answers) {
-      if (answers.coverage().least() >= probed) {
-        unanswered.remove(source);
+      long reached = answers.coverage().least();
+      if (reached >= from && reached > through) {
+        advancedAtMs = through < 0 ? advancedAtMs : owner.clock().getAsLong();
+        through = reached;
       }
     }
 

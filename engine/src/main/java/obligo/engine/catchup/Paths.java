@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -34,8 +33,8 @@ import obligo.verdicts.pending.PendingInstances;
  * for their rule's sake. It moves them from one to another, and on to the durable path.
  */
 final class Paths {
-  /** Turns grow to so many times their first length, in case answers take longer than one. */
-  private static final int LONGEST_TURN = 16;
+  /** The wait for a swap grows to so many times its first length, since answers may take longer. */
+  private static final int LONGEST_SWAP = 16;
 
   /** The part of the room for open instances that parked ones may take besides. */
   private static final double MOST_PARKED = 0.125;
@@ -72,8 +71,8 @@ final class Paths {
   private long endlessCountedMs = Long.MIN_VALUE;
   private long endless;
 
-  /** How often turns have ended since nothing was held. */
-  private int turnsEnded;
+  /** How often it has swapped since nothing was held. */
+  private int swaps;
 
   Paths(OwnerContext owner, Handover durable, SlowPeers slowPeers) {
     this.durable = durable;
@@ -99,7 +98,7 @@ final class Paths {
             owner.facts(),
             owner.evaluator());
     live = new LivePath(shared, new FromLive(), limits.foldEvery(), limits.fewFacts());
-    overflows = new Overflows(owner, this::holders);
+    overflows = new Overflows(owner, this::holders, slowPeers);
     versionSeen = plans.rulebook().version();
   }
 
@@ -132,8 +131,9 @@ final class Paths {
       parkedPart = room.partTakenBy(parked.bytes());
       keepsParked = shouldKeepParked(nextEpoch);
       durable.noteParked(parked.firstEpoch(), keepsParked);
-      endTurns();
-      overflow = overflows.review(awaitsAnAbsentNode() ? Map.of() : held.withoutRoom(), nextEpoch);
+      swapIfStandingStill();
+      overflow =
+          awaitsAnAbsentNode() ? overflows.rest() : overflows.review(held.withoutRoom(), nextEpoch);
     }
     if (versionSeen < plans.rulebook().version()) {
       versionSeen = plans.rulebook().version();
@@ -255,37 +255,34 @@ final class Paths {
   }
 
   /**
-   * Instances need never end, so those that keep others of their rule waiting take turns with them.
-   * That is needless while the durable path is on its way to them all.
+   * While epochs are declared, windows end and the store takes the others, so held instances just
+   * wait for room. Without new epochs no room need ever come, though the saved events may decide
+   * them. They then change places with the open instances of their rules.
    */
-  private void endTurns() {
+  private void swapIfStandingStill() {
     if (declaredBefore < pending.firstUndeclared()) {
       declaredBefore = pending.firstUndeclared();
       declaredAtMs = nowMs;
     }
-    if (held.isEmpty()) {
-      turnsEnded = 0;
+    swaps = held.isEmpty() ? 0 : swaps;
+    long sinceMs = nowMs - (long) limits.handBackAfterMs() * Math.min(1 + swaps, LONGEST_SWAP);
+    if (held.isEmpty() || declaredAtMs > sinceMs) {
       return;
     }
-    long sinceMs = nowMs - (long) limits.handBackAfterMs() * Math.min(1 + turnsEnded, LONGEST_TURN);
-    boolean anyEnded = false;
-    for (InstanceHolder holder : holders()) {
-      var rules = new BitSet();
-      if (holder.startedMs() <= sinceMs) {
-        holder.forEachOpen((rule, _) -> rules.set(rule));
-      }
-      if (rules.stream()
-          .filter(
-              rule ->
-                  declaredAtMs <= sinceMs
-                      || !durable.takesSoon(plans.version(holder.version()).rule(rule)))
-          .anyMatch(
-              rule -> held.isStuckSince(new SlowLanes.Rule(holder.version(), rule), sinceMs))) {
-        holder.evict(InstanceState.HELD, this::hold);
-        anyEnded = true;
-      }
-    }
-    turnsEnded += anyEnded ? 1 : 0;
+    List<InstanceHolder> inTheWay =
+        holders().stream()
+            .filter(each -> each.startedMs() <= sinceMs && !slowPeers.areAwaitedBy(each))
+            .filter(each -> hasARuleThatIsStuck(each, sinceMs))
+            .toList();
+    inTheWay.forEach(each -> each.evict(InstanceState.HELD, this::hold));
+    swaps += inTheWay.isEmpty() ? 0 : 1;
+  }
+
+  private boolean hasARuleThatIsStuck(InstanceHolder holder, long sinceMs) {
+    var rules = new BitSet();
+    holder.forEachOpen((rule, _) -> rules.set(rule));
+    return rules.stream()
+        .anyMatch(rule -> held.isStuckSince(new SlowLanes.Rule(holder.version(), rule), sinceMs));
   }
 
   /** Notes instances for the live path. Those of two consecutive epochs share their batches. */

@@ -14,11 +14,14 @@ import obligo.protocol.Peers;
  * with it, since to ask again would add to its backlog and go to the end of its queue.
  */
 final class SlowPeers implements Peers {
+  /** The gate slows a ledger before its peers are further behind than this. */
+  private static final int LONGEST_LAG_MS = 240_000;
+
   private final Peers peers;
   private final CatchUpLimits limits;
 
-  /** By node or hub, when it last got further with something overdue, if that was lately. */
-  private final Int2LongMap advancedAtMs = new Int2LongOpenHashMap();
+  /** By node or hub that is slow, when it will count as absent unless it gets further. */
+  private final Int2LongMap slowUntilMs = new Int2LongOpenHashMap();
 
   private long present;
   private long nowMs;
@@ -32,22 +35,26 @@ final class SlowPeers implements Peers {
   void tick(long epoch, long timeMs) {
     present = epoch;
     nowMs = timeMs;
-    if (!advancedAtMs.isEmpty()) {
-      advancedAtMs.values().removeIf(atMs -> atMs <= nowMs - limits.handBackAfterMs());
+    if (!slowUntilMs.isEmpty()) {
+      slowUntilMs.values().removeIf(untilMs -> untilMs <= nowMs);
     }
+  }
+
+  boolean isEmpty() {
+    return slowUntilMs.isEmpty();
   }
 
   boolean includesAnyOf(Absence absence) {
     return absence.sources().stream()
         .anyMatch(
             each ->
-                advancedAtMs.containsKey(each.node())
-                    || advancedAtMs.containsKey(each.participant()));
+                slowUntilMs.containsKey(each.node())
+                    || slowUntilMs.containsKey(each.participant()));
   }
 
   /** By a sample of one of its instances. */
   boolean areAwaitedBy(InstanceHolder holder) {
-    if (advancedAtMs.isEmpty()) {
+    if (slowUntilMs.isEmpty()) {
       return false;
     }
     var awaited = holder.awaitedByOne();
@@ -77,6 +84,7 @@ final class SlowPeers implements Peers {
     private final long due;
 
     private final long last;
+    private final long askedAtMs = nowMs;
 
     private Coverage heard = Coverage.NOTHING;
 
@@ -120,7 +128,10 @@ final class SlowPeers implements Peers {
     private void note(int peer, long before, long reached, long overdueBefore) {
       boolean isNews = reached > before && reached >= due && before < last;
       if (isNews && (before < due || Math.min(reached, last) < overdueBefore)) {
-        advancedAtMs.put(peer, nowMs);
+        // The further behind it is, the longer are its pauses, and the more a mistake would cost.
+        long patienceMs =
+            Math.max(limits.handBackAfterMs(), Math.min(nowMs - askedAtMs, LONGEST_LAG_MS) / 4);
+        slowUntilMs.mergeLong(peer, nowMs + patienceMs, Math::max);
       }
     }
   }

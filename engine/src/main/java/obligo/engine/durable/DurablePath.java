@@ -72,7 +72,6 @@ public final class DurablePath implements Handover {
   private static final int AGE_IN_A_SHORTAGE = 3;
   private static final int LATE_EPOCHS = 4;
   private static final int EPOCHS_OF_GRACE = 5;
-  private static final int SOON_MS = 60_000;
 
   private static final long NO_CUT = -1;
 
@@ -176,7 +175,7 @@ public final class DurablePath implements Handover {
 
   @Override
   public boolean takesSoon(RulePlan rule) {
-    return ageMs <= SOON_MS && LastingRules.isLasting(rule, context.durability().ageEpochs());
+    return LastingRules.isLasting(rule, context.durability().ageEpochs());
   }
 
   @Override

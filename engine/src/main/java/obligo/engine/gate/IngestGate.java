@@ -3,23 +3,34 @@ package obligo.engine.gate;
 import java.util.List;
 import java.util.Optional;
 import obligo.model.Batch;
+import obligo.model.EpochOffset;
 import obligo.model.Position;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says whether a node must refuse batches for want of heap. Threads may share it.
+ * Says whether a node must refuse batches for want of heap or of processor time. Threads may share
+ * it.
+ *
+ * <p>Epochs with no events are always taken. They cost next to nothing, and let deadlines pass.
  *
  * <p>The room for instances is freed by later epochs, perhaps this ledger's own. So while somebody
  * waits for this node, a ledger that insists is let in, and its instances wait in the journal. That
  * ends once the overflow {@linkplain Overflow#isLong is long}, which bounds what the journal holds.
  */
 public final class IngestGate {
-  /** What a node has no room for. */
+  /** What a node is short of. */
   public enum Shortage {
     INSTANCES,
+    /** Its monitor works flat out, and is far behind its ledger. */
+    OWN_TIME,
+    /** The hubs or nodes that it asks have the epochs, but are far behind with its questions. */
+    PEERS_TIME,
     /** The settler must take every saved epoch, so these cannot wait in the journal. */
     STATE_KEYS
   }
+
+  /** How far a ledger may run ahead of a monitor that is working flat out. */
+  public static final long MOST_LEAD_EPOCHS = 600;
 
   /** A ledger that would rather drop events than have late verdicts has so long to do that. */
   private static final int INSIST_MS = 2_000;
@@ -33,6 +44,7 @@ public final class IngestGate {
   /** An overflow is over once it has not been seen for so long. One slow probe hides it briefly. */
   private static final int CALM_MS = 5_000;
 
+  private final EpochOffset offset;
   private final Runnable onOverflow;
   private @Nullable Position refusedAt;
   private long refusedSinceMs;
@@ -42,11 +54,14 @@ public final class IngestGate {
   private boolean hasGivenIn;
 
   /** {@code onOverflow} is told when it begins to let batches in that there is no room for. */
-  public IngestGate(Runnable onOverflow) {
+  public IngestGate(EpochOffset offset, Runnable onOverflow) {
+    this.offset = offset;
     this.onOverflow = onOverflow;
   }
 
-  /** Empty if the batches may be saved. {@code saved} is the journal's position. */
+  /**
+   * Empty if the batches may be saved. {@code saved} is the journal's position, as ledgers count.
+   */
   public synchronized Optional<Shortage> refusal(
       Pressure pressure, List<Batch> batches, Position saved, long nowMs) {
     List<Batch> fresh = batches.stream().filter(batch -> batch.next().isAfter(saved)).toList();
@@ -57,10 +72,13 @@ public final class IngestGate {
     }
     if (!fresh.stream().allMatch(pressure.keys()::admits)) {
       return Optional.of(Shortage.STATE_KEYS);
+    } else if (offset.internal(saved.epoch()) - pressure.workingOn() > MOST_LEAD_EPOCHS
+        && fresh.stream().anyMatch(batch -> !batch.events().isEmpty())) {
+      return Optional.of(Shortage.OWN_TIME);
     } else if (fresh.stream().allMatch(pressure.instances()::admits)) {
       return Optional.empty();
     } else if (refusedForMs(saved, nowMs) < patienceMs(pressure)) {
-      return Optional.of(Shortage.INSTANCES);
+      return Optional.of(pressure.instances().shortage());
     } else if (!hasGivenIn) {
       hasGivenIn = true;
       onOverflow.run();

@@ -20,7 +20,7 @@ public interface Handover {
   /** Adds some of its instances that wait for a node to answer through this epoch. */
   void countWaits(long epoch, Waits waits);
 
-  /** Whether it takes a rule's instances within a minute, as long as epochs are declared. */
+  /** Whether it takes a rule's instances as epochs are declared, and at once in a shortage. */
   boolean takesSoon(RulePlan rule);
 
   /** Notes whether later epochs may have to wait, here or for the log, until it takes some. */

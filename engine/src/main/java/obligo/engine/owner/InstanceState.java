@@ -14,7 +14,7 @@ package obligo.engine.owner;
  *                             declined by its settler, or its rule is about to end
  * IN_A_JOB   IN_A_JOB         likewise, to another job
  * either     PARKED           it awaits only nodes that are absent
- *            HELD             the room has overflowed, or its turn is over
+ *            HELD             the room has overflowed, or no epoch comes and others wait for it
  * PARKED     LIVE, IN_A_JOB   one of those nodes has reached its window, or the rules have changed
  *            HELD             the same, but its rule has no room
  * HELD       LIVE, IN_A_JOB   its rule has room and time

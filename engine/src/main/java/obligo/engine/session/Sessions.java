@@ -52,6 +52,11 @@ public final class Sessions implements Peers {
       return true;
     }
 
+    /** Whether this step may read further messages. The rest are read by the next, in order. */
+    default boolean hasTime() {
+      return true;
+    }
+
     /** How many rows a restarted node is asked again in one go. */
     default int rowsAskedAgainAtOnce() {
       return Integer.MAX_VALUE;
@@ -129,6 +134,7 @@ public final class Sessions implements Peers {
   private final ThinFlows flows;
   private final Reasking reasking;
   private boolean areEndsAwaited;
+  private boolean hasUnread;
   private long falseMatches;
   private long backlogUntilMs = Long.MIN_VALUE;
   private long oldestNews = NO_NEWS;
@@ -166,7 +172,7 @@ public final class Sessions implements Peers {
   /** Acts on all that has arrived. */
   public void deliver(long timeMs) {
     nowMs = timeMs;
-    transport.deliver(nowMs);
+    hasUnread = transport.deliver(nowMs, host::hasTime);
     for (int peer = holding.nextSetBit(0); peer >= 0; peer = holding.nextSetBit(peer + 1)) {
       try {
         read(peer);
@@ -208,7 +214,7 @@ public final class Sessions implements Peers {
       dueMs = Math.min(dueMs, with(peer).channel.dueMs());
     }
     dueMs = handedBack.isEmpty() ? dueMs : Math.min(dueMs, handedBack.element().dueMs);
-    return toSelf.isEmpty() ? Math.min(dueMs, reasking.dueMs()) : nowMs;
+    return toSelf.isEmpty() && !hasUnread ? Math.min(dueMs, reasking.dueMs()) : nowMs;
   }
 
   private void release(int hub) {

@@ -8,8 +8,12 @@ import java.util.Set;
 import obligo.engine.gate.IngestGate.Shortage;
 import obligo.engine.heap.KeyRoom;
 import obligo.model.Batch;
+import obligo.model.EpochOffset;
+import obligo.model.Epochs;
 import obligo.model.Event;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IngestGateTest {
   private static final int TRIGGER = 0;
@@ -17,7 +21,7 @@ class IngestGateTest {
   private static final Pressure AWAITED = overflowing(false, true);
 
   private int warnings;
-  private final IngestGate gate = new IngestGate(() -> warnings++);
+  private final IngestGate gate = new IngestGate(EpochOffset.NONE, () -> warnings++);
 
   @Test
   void eventsThatStartNoInstanceWithoutRoomAreAlwaysTaken() {
@@ -59,7 +63,7 @@ class IngestGateTest {
 
   @Test
   void keysAreRefusedHoweverLongALedgerInsistsButASavedBatchMayBeSentAgain() {
-    var full = new Pressure(new KeyRoom(1, Set.of(TRIGGER)), Overflow.NONE, true);
+    var full = new Pressure(new KeyRoom(1, Set.of(TRIGGER)), Overflow.NONE, true, Epochs.FOREVER);
     Batch batch = batchOf(0, TRIGGER);
 
     assertThat(offer(full, 0, TRIGGER, 0)).contains(Shortage.STATE_KEYS);
@@ -67,8 +71,26 @@ class IngestGateTest {
     assertThat(gate.refusal(full, List.of(batch), batch.next(), 1_000_000)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 17_990_000_000L})
+  void aLedgerMayLeadABusyMonitorBy600EpochsWhateverTheFirstEpoch(long first) {
+    var own = new IngestGate(new EpochOffset(first, false), () -> {});
+    var busy = new Pressure(KeyRoom.PLENTY, Overflow.NONE, true, 100);
+    Batch near = batchOf(first + 700, OTHER);
+    Batch far = batchOf(first + 701, OTHER);
+    Batch empty = Batch.sealed(first + 701, List.of());
+
+    assertThat(own.refusal(busy, List.of(near), near.start(), 0)).isEmpty();
+    assertThat(own.refusal(busy, List.of(far), far.start(), 0)).contains(Shortage.OWN_TIME);
+    assertThat(own.refusal(busy, List.of(empty), empty.start(), 0)).isEmpty();
+  }
+
   private static Pressure overflowing(boolean isLong, boolean isAwaited) {
-    return new Pressure(KeyRoom.PLENTY, new Overflow(Set.of(TRIGGER), isLong), isAwaited);
+    return new Pressure(
+        KeyRoom.PLENTY,
+        new Overflow(Set.of(TRIGGER), isLong, Shortage.INSTANCES),
+        isAwaited,
+        Epochs.FOREVER);
   }
 
   private Optional<Shortage> offer(Pressure pressure, long epoch, int type, long nowMs) {

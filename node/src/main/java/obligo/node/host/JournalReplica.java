@@ -20,7 +20,6 @@ import obligo.engine.heap.ProcessHeap;
 import obligo.formats.AddedTypes;
 import obligo.language.Rulebook;
 import obligo.model.Batch;
-import obligo.model.EpochOffset;
 import obligo.model.Position;
 import obligo.model.Reclaimable;
 import obligo.model.SavedEpochs;
@@ -53,9 +52,6 @@ import org.slf4j.LoggerFactory;
 /** A replica of a node's journal. While it leads, it takes the node's batches. */
 public final class JournalReplica extends Replica {
   private static final Logger LOG = LoggerFactory.getLogger(JournalReplica.class);
-
-  /** How far a ledger may run ahead of a monitor that is working flat out. */
-  private static final long MAX_LAG_EPOCHS = 600;
 
   /** A ledger that ended an epoch no longer ago than this counts as sending. */
   private static final long SENDING_MS = 2000;
@@ -184,18 +180,7 @@ public final class JournalReplica extends Replica {
   /** Why the monitor has too much to do already to be given these batches, if that is so. */
   Optional<String> whyOverloaded(List<Batch> more) {
     Position saved = journal.savedHere().next();
-    Optional<String> shortage = core.whyNoRoom(more, saved).or(() -> whyTheLogLacksDisk(more));
-    if (shortage.isPresent()) {
-      return busy(shortage.get());
-    }
-    // One that waits for other nodes must not hold up ingest: their ledgers may wait for ours.
-    if (core.standing()
-            .filter(it -> isFarAhead(saved, cluster.offset(), it.nextEpoch()))
-            .isPresent()
-        && monitors.workingFor().toSeconds() >= 1) {
-      return busy("its monitor is more than " + MAX_LAG_EPOCHS + " epochs behind its ledger");
-    }
-    return Optional.empty();
+    return core.whyNoRoom(more, saved).or(() -> whyTheLogLacksDisk(more)).flatMap(this::busy);
   }
 
   /** Saves all of the batches or none, unless the monitor is overloaded. */
@@ -246,11 +231,6 @@ public final class JournalReplica extends Replica {
                 outcome instanceof Outcome.Saved && more.stream().anyMatch(Batch::close)
                     ? close.confirm(outcome)
                     : CompletableFuture.completedFuture(outcome));
-  }
-
-  /** The journal's position is in the ledgers' numbering, and the monitor's epoch in its own. */
-  static boolean isFarAhead(Position saved, EpochOffset offset, long monitorsEpoch) {
-    return offset.internal(saved.epoch()) - monitorsEpoch > MAX_LAG_EPOCHS;
   }
 
   @Override

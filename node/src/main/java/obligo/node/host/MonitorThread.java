@@ -85,7 +85,6 @@ final class MonitorThread implements Leadership, AutoCloseable {
 
   private volatile boolean closed;
   private volatile @Nullable Running running;
-  private volatile Effort effort = new Effort(0, nowMs(), false);
   private volatile Map<Integer, String> spoiled = Map.of();
   private volatile @Nullable String whyTheLogWaits;
   private volatile @Nullable String whyThePartitionHalted;
@@ -100,20 +99,6 @@ final class MonitorThread implements Leadership, AutoCloseable {
   private volatile @Nullable Refusal refusal;
   private long inspectedMs = -INSPECT_MS;
   private long complainedMs = -MAX_PAUSE_MS;
-
-  /** The time at work less the time at rest, as it stood when the last step began or ended. */
-  private record Effort(long surplusMs, long sinceMs, boolean isWorking) {
-    private static final int MOST_SURPLUS_MS = 2_000;
-
-    long surplusAt(long timeMs) {
-      long passedMs = timeMs - sinceMs;
-      return Math.clamp(surplusMs + (isWorking ? passedMs : -passedMs), 0, MOST_SURPLUS_MS);
-    }
-
-    Effort change(long timeMs, boolean toWorking) {
-      return new Effort(surplusAt(timeMs), timeMs, toWorking);
-    }
-  }
 
   MonitorThread(int participant, IntFunction<String> names, ProcessHeap heap) {
     this.heap = heap;
@@ -191,14 +176,6 @@ final class MonitorThread implements Leadership, AutoCloseable {
   /** The monitor that runs now, for those of its methods that any thread may call. */
   Optional<Monitor> monitor() {
     return current().map(Running::monitor);
-  }
-
-  /**
-   * How much longer the monitor has lately worked than rested. Short breaks do not reset it, but
-   * being {@linkplain Monitor#isHeldUpByAnAbsentNode held up} does.
-   */
-  Duration workingFor() {
-    return Duration.ofMillis(effort.surplusAt(nowMs()));
   }
 
   /** Completes if a monitor finds saved data that this build cannot read. */
@@ -343,7 +320,6 @@ final class MonitorThread implements Leadership, AutoCloseable {
       hasBegun = true;
       hasLease = false;
       isCatchingUp = false;
-      effort = new Effort(0, nowMs(), false);
       spoiled = Map.of();
       whyTheLogWaits = null;
       lackOfThePast = null;
@@ -356,12 +332,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
 
   private void step(Monitor monitor, Inbox inbox) throws InterruptedException {
     long startMs = nowMs();
-    effort =
-        monitor.isHeldUpByAnAbsentNode()
-            ? new Effort(0, startMs, false)
-            : effort.change(startMs, true);
     long dueMs = monitor.step(startMs);
-    effort = effort.change(nowMs(), false);
     hasLease = monitor.hasLease();
     if (hasLease) {
       whyThePartitionHalted = null;

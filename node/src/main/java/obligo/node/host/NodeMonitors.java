@@ -37,7 +37,7 @@ final class NodeMonitors {
   private final Replica replica;
   private final Function<Executor, StateStore> stores;
   private final Wire wire;
-  private final IngestGate gate = new IngestGate(this::warnOfOverflow);
+  private final IngestGate gate;
   private volatile Pressure pressure = Pressure.NONE;
   private volatile Optional<Standing> standing = Optional.empty();
   private volatile Optional<StateStore> store = Optional.empty();
@@ -46,6 +46,7 @@ final class NodeMonitors {
     this.stores = stores;
     this.replica = replica;
     this.wire = wire;
+    gate = new IngestGate(replica.cluster.offset(), this::warnOfOverflow);
   }
 
   /** See {@link MonitorThread.Factory}. */
@@ -89,6 +90,12 @@ final class NodeMonitors {
                   + " the nodes that its process leads. Seal empty epochs so that deadlines pass;"
                   + " restart its processes with a larger -Xmx; or %s")
               .formatted(HeapShare.INSTANCES.of(replica.heap.bytes()) >> 20, HOW_TO_ABANDON);
+      case OWN_TIME ->
+          "its monitor is more than %d epochs behind its ledger"
+              .formatted(IngestGate.MOST_LEAD_EPOCHS);
+      case PEERS_TIME ->
+          "the hubs or nodes that it asks are minutes behind with its questions. Give their"
+              + " processes more cores";
       case STATE_KEYS ->
           ("it has no room for more keys of its states: over %d are set. Turn keys off; send an empty"
                   + " epoch with \"restate\"; or restart its processes with a larger -Xmx")

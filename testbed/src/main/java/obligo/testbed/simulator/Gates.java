@@ -23,7 +23,7 @@ final class Gates {
   boolean admit(VirtualCluster cluster, int node, Budget budget, Batch batch) {
     var monitor = (NodeMonitor) cluster.leader(node).orElseThrow().monitor();
     return gates
-        .computeIfAbsent(node, _ -> new IngestGate(() -> {}))
+        .computeIfAbsent(node, _ -> new IngestGate(cluster.offset(), () -> {}))
         .refusal(
             monitor.pressureIn(budget.heap()),
             List.of(batch),

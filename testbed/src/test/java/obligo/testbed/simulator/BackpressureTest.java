@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import obligo.backtest.Budget;
-import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Verdict;
@@ -131,7 +130,6 @@ class BackpressureTest {
   }
 
   @Test
-  @KnownBug(value = "silent and ahead", fails = "epochs saved in 20 s")
   void aNodeThatFellSilentAheadOfALedgerDoesNotGetItRefusedEither() {
     SmallCluster cluster = start("at a expect always[0,500] not ack(k == r.k) at b");
     cluster.virtual.save(B, new Batch(0, 0, List.of(), Batch.End.SEAL, 450, false, false));

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import obligo.backtest.Budget;
@@ -103,7 +102,7 @@ class InstanceRoomTest {
   }
 
   @Test
-  void instancesThatNeverEndTakeTurnsWithThoseBehindThem() {
+  void instancesThatNeverEndDoNotHoldUpThoseBehindThem() {
     assumeFalse(hasUsualIndex, "in so many epochs that index outgrows the bound, within its own");
     VirtualCluster cluster =
         start("every[0,0] x: req(k == r.k) at a then always not ack(k == x.k + 1) at b");
@@ -112,16 +111,9 @@ class InstanceRoomTest {
         50,
         epoch -> events(0, 0, epoch == 0 ? 6_000 : 0),
         epoch -> events(1, 5_990, epoch == 5 ? 6_000 : 0));
-    assertThat(verdicts)
-        .as("the store takes them at once")
-        .containsExactly(0, hasStore ? 10 : 0, 0);
-    // Some hundreds fit at once, and twenty turns take 1,600 s.
-    while (now < 16_000 && verdicts[Verdict.BROKEN.ordinal()] < 10) {
-      run(cluster, 10, _ -> List.of(), _ -> List.of());
-    }
+    assertThat(verdicts).as("the store takes them at once").containsExactly(0, 10, 0);
     assertThat(mostHeap).isLessThan(MOST_HEAP);
-    assertThat(verdicts[Verdict.BROKEN.ordinal()]).isEqualTo(10);
-    assertThat(statusOf(cluster).costly().keySet()).isEqualTo(hasStore ? Set.of() : Set.of("big"));
+    assertThat(statusOf(cluster).costly()).isEmpty();
     assertThat(lateness).allMatch(epochs -> epochs <= 5);
   }
 

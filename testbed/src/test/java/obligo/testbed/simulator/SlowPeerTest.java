@@ -78,6 +78,27 @@ class SlowPeerTest {
         NOTE, new long[] {random.nextLong()}, new String[] {HexFormat.of().formatHex(noise)});
   }
 
+  /** Reading alone takes it longer than the messages took to come. */
+  @Test
+  void itsStepsStayShortHoweverMuchHasArrived() {
+    var cluster =
+        new SmallCluster(
+            NODES, "rule r on r: req at a expect not ack(k == r.k) at b", Budget.DEFAULT);
+    cluster.failOver(B, new Capacity(1_000_000, 0, 0, Double.POSITIVE_INFINITY, Long.MAX_VALUE));
+    cluster.failOver(B, new Budget(Budget.DEFAULT.heapBytes(), 2_000));
+
+    long mostWork = 0;
+    for (int epoch = 0; epoch < 200; epoch++) {
+      long first = 200L * epoch;
+      long before = cluster.monitor(B).workDone();
+      cluster.seal(A, events(REQ, 200, i -> first + i));
+      cluster.idle(1, B, C);
+      mostWork = Math.max(mostWork, cluster.monitor(B).workDone() - before);
+    }
+
+    assertThat(mostWork).isLessThan(3_000);
+  }
+
   /** Its ledger stops within the windows of some instances, and it can answer for their starts. */
   @Test
   void aSilentOneIsNotTakenToHaveReturned() {
