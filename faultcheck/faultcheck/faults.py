@@ -383,6 +383,19 @@ class Nemesis:
     def _hubs(self):
         return sorted({p.get("led_by") or self._deployment.partitions[p["partition"]][0] for p in self._status()["partitions"]})
 
+    def cut_off_shared_machine(self) -> None:
+        """It has the first hub, which also leads the control log, and a node of each partition."""
+        status = self._status()
+        victims = [status["partitions"][0]["led_by"]]
+        for partition in range(len(self._deployment.partitions)):
+            for node in status["nodes"]:
+                together = {*victims, node["served_by"]}
+                if self._deployment.partition_of[node["name"]] == partition and all(len(together & set(seats)) < 2 for seats in self._deployment.seats.values()):
+                    victims.append(node["served_by"])
+                    break
+        with self._fault("a machine with a hub and nodes is cut off", victims, takeover=True):
+            self._strike(victims, "cut off", CUT_S)
+
     def _strike(self, victims, how, seconds):
         cluster, others = self._cluster, self._others(*victims)
         if how == "killed":
@@ -713,6 +726,7 @@ SCENARIOS = {
                   partial(N.lose_datagrams, name="TCP is blocked", only="meta l4proto tcp"),
                   partial(N.lose_datagrams, name="UDP is blocked")],
     "hubs": [*(partial(N.strike_hubs, how=how) for how in BLOWS), N.part_hubs],
+    "machine": [N.cut_off_shared_machine],
     "amend": [partial(N.strike_change, how=how, after_s=after_s) for after_s in (0, DECLARING_S) for how in BLOWS],
     "closing": [N.closing_storm],
     "absence": [N.long_absence],

@@ -22,6 +22,7 @@ FAULTS = {  # the longest first
     "amend": f"{CHANGING} --sites 2 --nodes 6",
     "crash": f"{CHANGING} --explain --client",
     "hubs": f"{CHANGING} --sites 2 --nodes 6",
+    "machine": "--nodes 6 --sites 2 --rate 1000 --lean --seconds 60",
     "depose": CHANGING,
     "pause": f"{CHANGING} --explain",
     "flap": f"{CHANGING} --first-epoch 17990000000",
