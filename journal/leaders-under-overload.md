@@ -28,7 +28,8 @@ That is at least 2 and at most 25, and at most 3 while its cores are 15% idle. A
 
 **A wrong guess.** We first went by the waiting alone, and took a process to have room if it waited under twice what it ran. But on 40 healthy machines that were 40% idle, threads waited three to six times as long as they ran, since all want a core when an epoch ends. No lead would ever have gone back.
 
-**The price:** a process that is frozen on a machine that runs is replaced after 1.2 to 1.8 s and not 0.65, and after up to 15 s if that machine was full.
+**The price:** a process that is frozen on a machine that runs is replaced after 1.2 s and not 0.65, and after up to 3 s if that machine was full.
+At first it had the whole wait, and the fault check's `pause` failed on four busy cores, with leaders replaced after 4 s, 6 s and not within 7. A starved process still gives a pulse now and then, so one that gives none now has a fifth of the wait, and at least 1.2 s.
 
 Four more things ended a lead, and each now allows for the slowdown:
 

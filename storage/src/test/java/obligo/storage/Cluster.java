@@ -66,6 +66,7 @@ final class Cluster<R> implements AutoCloseable {
   private final Map<Integer, Running<R>> running = new ConcurrentHashMap<>();
   private final Set<Integer> cutOff = ConcurrentHashMap.newKeySet();
   private final Map<Integer, CompletableFuture<Void>> stalls = new ConcurrentHashMap<>();
+  private volatile boolean pulsesPassStalls;
   private volatile Set<Integer> parted = Set.of();
 
   Cluster(Path root, int seats, Opener<R> opener) {
@@ -156,8 +157,9 @@ final class Cluster<R> implements AutoCloseable {
         && !parted.equals(Set.of(from, to));
   }
 
-  /** Until the future is completed, the seat's calls and those to it wait, as in a long pause. */
-  CompletableFuture<Void> stall(int seat) {
+  /** Until the future is completed, the seat's calls and those to it wait, except perhaps pulses. */
+  CompletableFuture<Void> stall(int seat, boolean hasPulse) {
+    pulsesPassStalls = hasPulse;
     var end = new CompletableFuture<Void>();
     stalls.put(seat, end);
     return end;
@@ -295,7 +297,7 @@ final class Cluster<R> implements AutoCloseable {
     }
     for (int end : List.of(from, to)) {
       CompletableFuture<Void> stall = stalls.get(end);
-      if (stall != null && !stall.isDone()) {
+      if (stall != null && !stall.isDone() && !(pulsesPassStalls && isOf(Peers.Call.PULSE, request))) {
         return stall.thenCompose(_ -> call(from, process, request));
       }
     }

@@ -11,10 +11,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who leads when processes are short of processor time, cold or about to stop. */
 class StarvedLeaderTest {
-  /** Eight election timeouts, and a third of what a slowdown of 25 allows. */
+  /** Eight election timeouts, and a third of what a slowdown of 25 allows if pulses still come. */
   private static final Duration LONG_SILENCE = Duration.ofMillis(1200);
 
   /** Twice the time for which seat 0 must have kept up. */
@@ -39,7 +41,7 @@ class StarvedLeaderTest {
     starveSeatZero();
     long term = cluster.termLed(0);
 
-    var stall = cluster.stall(0);
+    var stall = cluster.stall(0, /* hasPulse= */ true);
     Thread.sleep(LONG_SILENCE);
     stall.complete(null);
 
@@ -47,11 +49,12 @@ class StarvedLeaderTest {
     assertThat(cluster.termLed(0)).isEqualTo(term);
   }
 
-  @Test
-  void oneThatHangsForGoodIsStillReplaced() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneThatHangsForGoodIsStillReplaced(boolean hasPulse) {
     cluster.slowdowns.put(0, 4);
 
-    var _ = cluster.stall(0);
+    var _ = cluster.stall(0, hasPulse);
 
     await("another seat leads", () -> cluster.termLed(1) + cluster.termLed(2) > 0);
   }

@@ -1,6 +1,7 @@
 package obligo.node.host;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +22,7 @@ import obligo.model.BadInput;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Deployment;
 import obligo.storage.ControlLog;
+import obligo.storage.ProcessHealth;
 import obligo.storage.Store;
 import obligo.storage.Transport;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,8 @@ final class ControlCalls {
   /** The leader may keep an answer back for as long as lies between two reports. */
   private static final int PATIENCE_MS = 2 * PartitionReport.EVERY_MS;
 
+  private static final Duration TIME_TO_ACKNOWLEDGE = Duration.ofMillis(250);
+
   /** An answer that comes after all is still taken, since a large version may be slow to travel. */
   private static final int FORGET_MS = 30_000;
 
@@ -57,10 +61,12 @@ final class ControlCalls {
   private final Cluster cluster;
   private final List<String> seats;
   private final Transport transport;
+  private final ProcessHealth health;
   private final AtomicInteger seatToCall;
   private volatile @Nullable ControlReplica replica;
 
-  ControlCalls(String self, Cluster cluster, Transport transport) {
+  ControlCalls(String self, Cluster cluster, Transport transport, ProcessHealth health) {
+    this.health = health;
     this.self = self;
     this.cluster = cluster;
     this.transport = transport;
@@ -91,6 +97,7 @@ final class ControlCalls {
       question.writeBytes(report.toBytes());
       call(
           request(false, question.toByteArray()),
+          /* isUrgent= */ true,
           seats.size(),
           reply -> {
             ControlAnswer answer = ControlAnswer.parse(reply);
@@ -113,6 +120,7 @@ final class ControlCalls {
     question.writeBool(hasSeenHalt);
     call(
         request(false, question.toByteArray()),
+        /* isUrgent= */ false,
         seats.size(),
         reply -> {
           var in = new ByteReader(reply);
@@ -155,16 +163,21 @@ final class ControlCalls {
     }
   }
 
-  private void call(byte[] request, int seatsLeft, Consumer<byte[]> onReply) {
+  private void call(byte[] request, boolean isUrgent, int seatsLeft, Consumer<byte[]> onReply) {
     int seat = seatToCall.get();
     String process = seats.get(seat);
-    var _ =
+    CompletableFuture<Void> answered =
         (process.equals(self)
                 ? serve(self, request)
                 : transport.call(process, ControlLog.GROUP, request))
             .orTimeout(FORGET_MS, TimeUnit.MILLISECONDS)
             .thenAccept(onReply)
-            .copy()
+            .copy();
+    if (isUrgent && !process.equals(self)) {
+      giveUpIfCutOff(process, answered);
+    }
+    var _ =
+        answered
             .orTimeout(PATIENCE_MS, TimeUnit.MILLISECONDS)
             .whenComplete(
                 (_, failure) -> {
@@ -173,7 +186,20 @@ final class ControlCalls {
                   if (failure != null
                       && seatToCall.compareAndSet(seat, (seat + 1) % seats.size())
                       && seatsLeft > 1) {
-                    call(request, seatsLeft - 1, onReply);
+                    call(request, isUrgent, seatsLeft - 1, onReply);
+                  }
+                });
+  }
+
+  /** New monitors wait for the control log, and a machine that is lost may have led both. */
+  private void giveUpIfCutOff(String process, CompletableFuture<Void> answered) {
+    var _ =
+        health
+            .isAcknowledgedBy(process, TIME_TO_ACKNOWLEDGE)
+            .thenAccept(
+                isThere -> {
+                  if (!isThere) {
+                    answered.completeExceptionally(new IOException(process + " is cut off"));
                   }
                 });
   }

@@ -81,6 +81,11 @@ public final class Host implements AutoCloseable {
   /** Thousands of handshakes in the first seconds of load would make those seconds late. */
   private final List<String> hubsDialledAhead;
 
+  /** Nor must one that takes over have to shake hands with every node. Idle links send nothing. */
+  private final List<String> standbyHubs;
+
+  private int standbysDialled;
+
   private final Map<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
   private final Map<Address, Wire> wires = new ConcurrentHashMap<>();
   private final CompletableFuture<BadInput> fatal = new CompletableFuture<>();
@@ -149,7 +154,7 @@ public final class Host implements AutoCloseable {
         new AgreedClock(
             peers(), clockCalls::timeAt, () -> System.nanoTime() / 1_000_000, timeOfDayMs);
     streams = new StreamCalls(lost.sparing(calls));
-    control = new ControlCalls(name, cluster, lost.sparing(calls));
+    control = new ControlCalls(name, cluster, lost.sparing(calls), new HostHealth(jvm, copy));
     lease =
         new IngestLease(
             witnesses(),
@@ -162,6 +167,12 @@ public final class Host implements AutoCloseable {
     List<String> hubs =
         directory.deployment().partitions().stream().map(it -> it.seats().getFirst()).toList();
     hubsDialledAhead = hubs.size() > MOST_HUBS_DIALLED_AHEAD ? List.of() : hubs;
+    standbyHubs =
+        directory.deployment().partitions().stream()
+            .filter(_ -> !hubsDialledAhead.isEmpty())
+            .flatMap(it -> it.seats().stream().skip(1))
+            .distinct()
+            .toList();
     monitoring.expectTrafficWith(peer -> hubs.contains(peer) || hubs.contains(name));
   }
 
@@ -527,6 +538,14 @@ public final class Host implements AutoCloseable {
     return areUp;
   }
 
+  /** One a second, since there is no hurry. */
+  private void dialNextStandby() {
+    if (!standbyHubs.isEmpty()) {
+      String hub = standbyHubs.get(Math.floorMod(name.hashCode() + standbysDialled++, standbyHubs.size()));
+      boolean _ = hub.equals(name) || lost.isLost(hub) || monitoring.prepare(hub);
+    }
+  }
+
   /** See {@link Store#retire}. */
   public void retire(Duration patience) throws InterruptedException {
     Objects.requireNonNull(store).retire(patience);
@@ -606,6 +625,7 @@ public final class Host implements AutoCloseable {
     backups().tend(System.nanoTime());
     if (replicas.values().stream().anyMatch(Replica::leading)) {
       var _ = dialHubs();
+      dialNextStandby();
     }
     chunkDates.ifPresent(dates -> dates.tend(System.currentTimeMillis(), clock.laterMs()));
   }

@@ -41,6 +41,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
    */
   private static final long BETWEEN_STEPS_MS = 5;
 
+  private static final long SLOW_LEASE_MS = 1000;
   private static final long MIN_PAUSE_MS = 100;
   private static final long MAX_PAUSE_MS = 5000;
   private static final long ORIGIN_NANOS = System.nanoTime();
@@ -97,6 +98,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
   private volatile boolean hasLease;
   private volatile boolean isCatchingUp;
   private volatile @Nullable Refusal refusal;
+  private long beganMs;
   private long inspectedMs = -INSPECT_MS;
   private long complainedMs = -MAX_PAUSE_MS;
 
@@ -286,6 +288,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
       long ownTerm = term;
       if (ownTerm != NO_TERM) {
 
+        beganMs = nowMs();
         Monitor monitor = factory.create(ownTerm, inbox);
         running = new Running(monitor, inbox);
         hasBegun = true;
@@ -333,6 +336,9 @@ final class MonitorThread implements Leadership, AutoCloseable {
   private void step(Monitor monitor, Inbox inbox) throws InterruptedException {
     long startMs = nowMs();
     long dueMs = monitor.step(startMs);
+    if (!hasLease && monitor.hasLease() && startMs - beganMs > SLOW_LEASE_MS) {
+      LOG.info("The monitor of {} has waited {} ms for its lease", name, startMs - beganMs);
+    }
     hasLease = monitor.hasLease();
     if (hasLease) {
       whyThePartitionHalted = null;

@@ -20,6 +20,7 @@ final class DtlsHandshake {
   private final Links links;
   private final Connection connection;
   private final String peer;
+  private final long notBeforeMs;
 
   /** Differs by chance, so that links which came up together do not all begin together. */
   private final int enoughFrames =
@@ -32,15 +33,24 @@ final class DtlsHandshake {
   /** Belongs to the thread aside, until it is handed to the connection. */
   private @Nullable Dtls dtls;
 
-  DtlsHandshake(Links links, Connection connection, String peer) {
+  DtlsHandshake(Links links, Connection connection, Link link) {
     this.links = links;
     this.connection = connection;
-    this.peer = peer;
+    this.peer = link.peer();
+    this.notBeforeMs = UdpPath.nowMs() + (link.wasAway() ? waitAfterAnAbsenceMs() : 0);
+  }
+
+  /**
+   * When a site returns, thousands of links come up at once, on cores that have a backlog to clear.
+   * This handshake costs several times what their own does, and only saves bytes.
+   */
+  private static long waitAfterAnAbsenceMs() {
+    return ThreadLocalRandom.current().nextLong(COUNTING_MS, 4L * COUNTING_MS);
   }
 
   /** A frame has gone either way. The end that dialled begins, once there have been enough. */
   void countFrame() {
-    if (flights > 0 || !connection.dialled()) {
+    if (!mayBegin()) {
       return;
     }
     if (UdpPath.nowMs() - countingSinceMs > COUNTING_MS) {
@@ -54,9 +64,13 @@ final class DtlsHandshake {
 
   /** Begins without waiting for frames, if this is the end that dialled. */
   void beginAtOnce() {
-    if (flights == 0 && connection.dialled()) {
+    if (mayBegin()) {
       receive(new byte[0]);
     }
+  }
+
+  private boolean mayBegin() {
+    return flights == 0 && connection.dialled() && UdpPath.nowMs() >= notBeforeMs;
   }
 
   void receive(byte[] flight) {

@@ -32,6 +32,8 @@ final class Link {
   private boolean movedSinceDial;
   private long pauseMs;
   private boolean isReviewDue;
+  private boolean hasBeenUp;
+  private boolean wasAway;
   private long turnedNanos = System.nanoTime() - CROSSING.toNanos();
 
   Link(Links links, String peer) {
@@ -57,6 +59,11 @@ final class Link {
     waitingBytes += frame.body().length;
     connect();
     return true;
+  }
+
+  /** Whether it was up once, and could not be dialled since it went down. */
+  boolean wasAway() {
+    return wasAway;
   }
 
   boolean isAcknowledged(Duration lately) {
@@ -114,6 +121,7 @@ final class Link {
   void dialFailed() {
     dialling = false;
     if (current == null) {
+      wasAway = hasBeenUp;
       pauseMs = Math.clamp(2 * pauseMs, MIN_PAUSE_MS, MAX_PAUSE_MS);
       links.meter().dropped(waiting.size());
       waiting.clear();
@@ -140,6 +148,8 @@ final class Link {
       old.closeAfter(CROSSING);
     }
     current = fresh;
+    hasBeenUp = true;
+    wasAway = false;
     links.changed(peer, true);
     establishedNanos = System.nanoTime();
     pauseMs = 0;

@@ -125,7 +125,7 @@ public final class Links implements AutoCloseable {
     return CompletableFuture.supplyAsync(meter::read, thread).join();
   }
 
-  /** See {@link obligo.storage.ProcessHealth#isAcknowledgedBy}. Only Linux ever says yes. */
+  /** See {@link obligo.storage.ProcessHealth#isAcknowledgedBy}. */
   public CompletableFuture<Boolean> isAcknowledgedBy(String peer, Duration within) {
     CompletableFuture<Boolean> answer = new CompletableFuture<>();
     // The time begins on this port's thread, which has by then sent what came before.

@@ -118,6 +118,25 @@ class DatagramsTest {
   }
 
   @Test
+  void butNotAtOnceIfItWasOutOfReach() {
+    a.expectTrafficWith("b"::equals);
+    Links b = network.links("b");
+    listen(b);
+    sendUntil("datagrams flow", () -> a.traffic().datagrams() > 5);
+    b.close();
+    Await.until("a has noticed", () -> a.traffic().connections() == 0);
+    long dropped = a.traffic().dropped();
+    sendUntil("a dial has failed", () -> a.traffic().dropped() > dropped);
+    long before = a.traffic().datagrams();
+    heard.clear();
+
+    listen(network.links("b"));
+    sendUntil("many have arrived", () -> heard.size() > 60);
+
+    assertThat(a.traffic().datagrams()).isEqualTo(before);
+  }
+
+  @Test
   void onePortServesManyPeersInBothDirections() {
     listen(network.links("b"));
     Links c = network.links("c");

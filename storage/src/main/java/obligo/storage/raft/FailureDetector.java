@@ -20,12 +20,14 @@ final class FailureDetector {
   /** Overload takes a moment to be measured, and a long collection comes with no warning. */
   private static final int LEAST_STRETCH = 2;
 
+  private static final int COLLECTIONS_IN_A_TIMEOUT = 5;
   private static final int TIMEOUTS_BETWEEN_PULSES = 2;
 
   private final Peers peers;
   private final ProcessHealth health;
   private final Duration timeout;
   private final Map<Integer, Integer> slowdowns = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> heardNanos = new ConcurrentHashMap<>();
   private int toldSlowdown = 1;
   private long toldNanos = System.nanoTime();
 
@@ -52,6 +54,18 @@ final class FailureDetector {
   /** For how long a seat that {@link #isThere} may be silent. */
   Duration longestSilence() {
     return timeout.multipliedBy(Math.max(LEAST_STRETCH, slowdown()));
+  }
+
+  /**
+   * Whether a leader has sent no entries for too long, whatever its machine says. A starved one
+   * still gives a pulse now and then. One that gives none for longer than a collection could take
+   * is frozen.
+   */
+  boolean isOverdue(int seat, long silenceNanos) {
+    Long heard = heardNanos.get(seat);
+    long stillNanos = heard == null ? silenceNanos : Math.min(silenceNanos, System.nanoTime() - heard);
+    int stretch = Math.max(LEAST_STRETCH, Math.ceilDiv(slowdown(), COLLECTIONS_IN_A_TIMEOUT));
+    return silenceNanos > longestSilence().toNanos() || stillNanos > stretch * timeout.toNanos();
   }
 
   /** Keeps the others told while anybody is slowed down, since later it may be unable to. */
@@ -97,6 +111,7 @@ final class FailureDetector {
 
   private Pulse note(int seat, ByteReader message) {
     Pulse pulse = Pulse.read(message);
+    heardNanos.put(seat, System.nanoTime());
     slowdowns.put(seat, pulse.slowdown());
     return pulse;
   }

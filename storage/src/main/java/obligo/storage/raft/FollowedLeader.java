@@ -33,7 +33,7 @@ final class FollowedLeader {
     Leader leader = last;
     if (leader.isGone
         || leader.term != term
-        || silenceNanos > detector.longestSilence().toNanos()) {
+        || detector.isOverdue(leader.seat, silenceNanos)) {
       return false;
     }
     return detector.isThere(leader.seat, pulse -> pulse.termLed() == term) || !giveUpOn(leader);
