@@ -157,7 +157,9 @@ final class Cluster<R> implements AutoCloseable {
         && !parted.equals(Set.of(from, to));
   }
 
-  /** Until the future is completed, the seat's calls and those to it wait, except perhaps pulses. */
+  /**
+   * Until the future is completed, the seat's calls and those to it wait, except perhaps pulses.
+   */
   CompletableFuture<Void> stall(int seat, boolean hasPulse) {
     pulsesPassStalls = hasPulse;
     var end = new CompletableFuture<Void>();
@@ -297,7 +299,9 @@ final class Cluster<R> implements AutoCloseable {
     }
     for (int end : List.of(from, to)) {
       CompletableFuture<Void> stall = stalls.get(end);
-      if (stall != null && !stall.isDone() && !(pulsesPassStalls && isOf(Peers.Call.PULSE, request))) {
+      if (stall != null
+          && !stall.isDone()
+          && !(pulsesPassStalls && isOf(Peers.Call.PULSE, request))) {
         return stall.thenCompose(_ -> call(from, process, request));
       }
     }

@@ -541,7 +541,8 @@ public final class Host implements AutoCloseable {
   /** One a second, since there is no hurry. */
   private void dialNextStandby() {
     if (!standbyHubs.isEmpty()) {
-      String hub = standbyHubs.get(Math.floorMod(name.hashCode() + standbysDialled++, standbyHubs.size()));
+      String hub =
+          standbyHubs.get(Math.floorMod(name.hashCode() + standbysDialled++, standbyHubs.size()));
       boolean _ = hub.equals(name) || lost.isLost(hub) || monitoring.prepare(hub);
     }
   }

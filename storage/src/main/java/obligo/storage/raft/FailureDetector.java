@@ -63,7 +63,8 @@ final class FailureDetector {
    */
   boolean isOverdue(int seat, long silenceNanos) {
     Long heard = heardNanos.get(seat);
-    long stillNanos = heard == null ? silenceNanos : Math.min(silenceNanos, System.nanoTime() - heard);
+    long stillNanos =
+        heard == null ? silenceNanos : Math.min(silenceNanos, System.nanoTime() - heard);
     int stretch = Math.max(LEAST_STRETCH, Math.ceilDiv(slowdown(), COLLECTIONS_IN_A_TIMEOUT));
     return silenceNanos > longestSilence().toNanos() || stillNanos > stretch * timeout.toNanos();
   }

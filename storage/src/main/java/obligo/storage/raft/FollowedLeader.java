@@ -31,9 +31,7 @@ final class FollowedLeader {
    */
   boolean isMerelySlow(long term, long silenceNanos) {
     Leader leader = last;
-    if (leader.isGone
-        || leader.term != term
-        || detector.isOverdue(leader.seat, silenceNanos)) {
+    if (leader.isGone || leader.term != term || detector.isOverdue(leader.seat, silenceNanos)) {
       return false;
     }
     return detector.isThere(leader.seat, pulse -> pulse.termLed() == term) || !giveUpOn(leader);
