@@ -16,12 +16,28 @@ import obligo.planner.Values;
  *   <li>For a state, it is the key's new value, or {@link #RESET} plus the new value of all keys.
  *       They come in order of epochs, and a reset comes first in its epoch. Each session's first
  *       answer begins with a reset, and then has the keys that differ.
+ *   <li>If the feed {@code namesBusyKeys}, a change of a key that was off may have the value {@link
+ *       #BUSY} instead. The node must then be asked about that key from that epoch on, and what the
+ *       feed still says of it counts for nothing.
  * </ul>
  *
  * @param queries the state's, or any of the index
  */
-public record Feed(List<Query> queries, int partition, int partitions) {
+public record Feed(List<Query> queries, int partition, int partitions, boolean namesBusyKeys) {
   public static final int RESET = 3;
+  public static final int BUSY = 2 * RESET;
+
+  /** It stands above the partition in the row's key. */
+  private static final long NAMES_BUSY_KEYS = 1L << Integer.SIZE;
+
+  /** One that tells every change. */
+  public Feed(List<Query> queries, int partition, int partitions) {
+    this(queries, partition, partitions, false);
+  }
+
+  public Feed namingBusyKeys() {
+    return new Feed(queries, partition, partitions, true);
+  }
 
   public static boolean isFeed(Obligations batch) {
     return batch.size() == 1 && batch.questions().getFirst().isFeed();
@@ -29,7 +45,7 @@ public record Feed(List<Query> queries, int partition, int partitions) {
 
   /** The feed that a batch with these queries asks for. */
   public static Feed of(Obligations batch, List<Query> queries) {
-    return new Feed(queries, (int) batch.keyHigh(0), (int) batch.keyLow(0));
+    return new Feed(queries, (int) batch.keyHigh(0), (int) batch.keyLow(0), (batch.keyHigh(0) & NAMES_BUSY_KEYS) != 0);
   }
 
   /** The batch that asks these nodes for it, from an epoch on. */
@@ -38,7 +54,8 @@ public record Feed(List<Query> queries, int partition, int partitions) {
     for (Query query : queries) {
       var _ = batch.number(new Question(query.name(), Need.NODES, true));
     }
-    var _ = batch.add(0, partition, partitions, Values.NONE, from, Epochs.FOREVER);
+    long key = partition | (namesBusyKeys ? NAMES_BUSY_KEYS : 0);
+    var _ = batch.add(0, key, partitions, Values.NONE, from, Epochs.FOREVER);
     return batch;
   }
 

@@ -116,7 +116,7 @@ final class FedEvents implements Rendezvous.Store {
         if (!isHot) {
           meet(watches, watch, entry);
         } else if (concerns(watches, watch, entry)) {
-          askFrom(watches, watch, keys.node(entry), watches.from(watch));
+          watches.askFrom(watch, keys.node(entry), watches.from(watch), agenda);
         }
       }
     }
@@ -172,18 +172,10 @@ final class FedEvents implements Rendezvous.Store {
     RoutedBatch batch = watches.batch(watch);
     int row = watches.row(watch);
     if (!watches.mayFetch(watch)) {
-      askFrom(watches, watch, node, epoch);
+      watches.askFrom(watch, node, epoch, agenda);
     }
     if (epoch < batch.askedFrom(row, node)) {
       agenda.fetch(batch, row, node, epoch, bits);
-    }
-  }
-
-  /** Has a node asked about the rest of a window, unless it has been. */
-  private void askFrom(Watches watches, int watch, int node, long from) {
-    RoutedBatch batch = watches.batch(watch);
-    if (from <= watches.to(watch) && batch.noteAsked(watches.row(watch), node, from)) {
-      agenda.forward(batch, watches.row(watch), node, from, watches.to(watch));
     }
   }
 

@@ -1,5 +1,6 @@
 package obligo.engine.hub;
 
+import it.unimi.dsi.fastutil.ints.IntSets;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -15,7 +16,7 @@ import obligo.protocol.Matches;
 
 /**
  * The changes that members have fed of one state. A reset sets all keys of its node, and has the
- * key zero.
+ * key zero. A member that has named a key as {@linkplain Feed#BUSY busy} is asked about it from then on.
  */
 final class FedStates implements Rendezvous.Store {
   private record Key(long high, int low) {}
@@ -35,6 +36,11 @@ final class FedStates implements Rendezvous.Store {
   private static final int TRIM_EPOCHS = 256;
 
   private final Map<Key, List<Change>> changes = new HashMap<>();
+
+  /** By key, the nodes that have named it. None of their changes of it are kept. */
+  private final Map<Key, IntSet> busy = new HashMap<>();
+
+  private long busyCount;
   private final Agenda agenda;
   private final IntSet nodesHeard = new IntOpenHashSet();
   private final List<Fed> fresh = new ArrayList<>();
@@ -54,8 +60,9 @@ final class FedStates implements Rendezvous.Store {
         continue;
       }
       int value = (int) matches.value(at);
+      boolean isReset = value >= Feed.RESET && value != Feed.BUSY;
       var change =
-          new Change(matches.epoch(at), value >= Feed.RESET, matches.node(at), value % Feed.RESET);
+          new Change(matches.epoch(at), isReset, matches.node(at), isReset ? value - Feed.RESET : value);
       fresh.add(new Fed(new Key(matches.keyHigh(at), matches.keyLow(at)), change));
     }
   }
@@ -64,7 +71,10 @@ final class FedStates implements Rendezvous.Store {
   public void join(Watches watches) {
     for (Fed fed : fresh) {
       tellWatches(watches, fed.key, fed.change);
-      if (first < Epochs.FOREVER) {
+      boolean isKept = first < Epochs.FOREVER && !busyAt(fed.key).contains(fed.change.node);
+      if (isKept && fed.change.value == Feed.BUSY) {
+        noteBusy(fed.key, fed.change.node);
+      } else if (isKept) {
         changes.computeIfAbsent(fed.key, _ -> new ArrayList<>(2)).add(fed.change);
         count++;
         newest = Math.max(newest, fed.change.epoch);
@@ -91,21 +101,39 @@ final class FedStates implements Rendezvous.Store {
   }
 
   private void lookUp(Watches watches, int watch) {
-    List<Change> history = historyOf(new Key(watches.high(watch), watches.low(watch)));
+    var key = new Key(watches.high(watch), watches.low(watch));
+    List<Change> history = historyOf(key);
+    long from = watches.from(watch);
+    busyAt(key).forEach(node -> tell(watches, watch, new Change(from, false, node, Feed.BUSY)));
     if (history.isEmpty()) {
       return;
     }
     Map<Integer, Integer> values = new HashMap<>();
-    for (Change change : inForceFrom(watches.from(watch), history)) {
+    for (Change change : inForceFrom(from, history)) {
       if (alters(change, values)) {
         tell(watches, watch, change);
       }
     }
   }
 
+  private void noteBusy(Key key, int node) {
+    busy.computeIfAbsent(key, _ -> new IntOpenHashSet(1)).add(node);
+    busyCount++;
+    List<Change> own = changes.get(key);
+    if (own != null) {
+      count -= own.size();
+      own.removeIf(change -> change.node == node);
+      count += own.size();
+    }
+  }
+
+  private IntSet busyAt(Key key) {
+    return busy.getOrDefault(key, IntSets.EMPTY_SET);
+  }
+
   @Override
   public long bytes() {
-    return count * CHANGE_BYTES;
+    return (count + busyCount) * CHANGE_BYTES;
   }
 
   /**
@@ -121,6 +149,8 @@ final class FedStates implements Rendezvous.Store {
     }
     if (bytes() > mostBytes) {
       changes.clear();
+      busy.clear();
+      busyCount = 0;
       count = 0;
       first = Epochs.FOREVER;
     }
@@ -172,11 +202,18 @@ final class FedStates implements Rendezvous.Store {
   }
 
   private void tell(Watches watches, int watch, Change change) {
-    if (change.epoch <= watches.to(watch)
-        && watches.isAbout(watch, change.node)
-        && !watches.batch(watch).hasEnded()) {
-      watches.batch(watch).addFed(watches.row(watch), change.node, change.epoch, change.value);
-      agenda.noteMatch(watches.batch(watch));
+    if (change.epoch > watches.to(watch) || !watches.isAbout(watch, change.node)) {
+      return;
+    }
+    RoutedBatch batch = watches.batch(watch);
+    if (batch.hasEnded() || batch.askedFrom(watches.row(watch), change.node) < Epochs.FOREVER) {
+      return;
+    }
+    if (change.value == Feed.BUSY) {
+      watches.askFrom(watch, change.node, Math.max(change.epoch, watches.from(watch)), agenda);
+    } else {
+      batch.addFed(watches.row(watch), change.node, change.epoch, change.value);
+      agenda.noteMatch(batch);
     }
   }
 

@@ -1,11 +1,13 @@
 package obligo.engine.hub;
 
+import obligo.model.Epochs;
+import obligo.planner.Query;
+import java.util.function.Function;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import obligo.protocol.Feed;
 import obligo.protocol.Obligations;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * FeedSample}, and gives a rendezvous up if it costs twice what forwarding would. Obligations that
  * are older than the rendezvous count in the same way: a few are forwarded, and a backlog has the
  * members feed its epochs once. Every route gives the same answers.
+ *
+ * <p>If a state's feed costs too much, it samples one that {@linkplain Feed#namesBusyKeys names busy
+ * keys}. That is not the first choice, since a busy key is often the one that most obligations ask about.
  */
 final class Flow {
   /** Starting a rendezvous is taken to cost as much as feeding so many epochs, besides its past. */
@@ -37,16 +42,19 @@ final class Flow {
   /** So many obligations in a short time are no thin flow, and do not wait for a sample. */
   private static final int FLOOD_ROWS = 64;
 
+  /** A feed of fewer rows for each node and epoch has little to gain by naming keys. */
+  private static final int FEW_ROWS = 4;
+
   private final Agenda agenda;
   private final Peers peers;
-  private final Feed feed;
+  private Feed feed;
 
   /** The members of all the groups that it has been about. */
   private final BitSet members = new BitSet();
 
   private final long longestPast;
   private final long keptEpochs;
-  private final Supplier<Rendezvous> opener;
+  private final Function<Feed, Rendezvous> opener;
 
   /** These take no new obligations, and close when theirs have ended. */
   private final List<Rendezvous> retired = new ArrayList<>();
@@ -57,6 +65,10 @@ final class Flow {
   private double feedRate = Double.NaN;
 
   private @Nullable FeedSample sample;
+
+
+  /** When to sample a feed that names busy keys, if there is no rendezvous by then. */
+  private long tryNamingAt = Epochs.FOREVER;
 
   private double wasted;
   private long wastedAt;
@@ -72,7 +84,7 @@ final class Flow {
   /** An epoch, and what the current rendezvous had been fed by then. */
   private record Trial(long start, long rowsFed, long epochsFed) {}
 
-  Flow(Agenda agenda, Peers peers, FeedCatalogue.Entry entry, Supplier<Rendezvous> opener) {
+  Flow(Agenda agenda, Peers peers, FeedCatalogue.Entry entry, Function<Feed, Rendezvous> opener) {
     this.agenda = agenda;
     this.peers = peers;
     feed = entry.feed;
@@ -104,7 +116,7 @@ final class Flow {
     IntList rest = offer(batch, ofFlow, place, readsFields, present - LATE_EPOCHS);
     if (!rest.isEmpty() && isWorthFeeding(batch.rows(), rest)) {
       retire();
-      current = opener.get();
+      current = opener.apply(feed);
       trial = new Trial(present, 0, 0);
       saved = 0;
       rest = offer(batch, rest, place, readsFields, 0);
@@ -121,7 +133,7 @@ final class Flow {
     long newest = agenda.newestEpoch();
     join();
     if (sample != null && sample.isReady(newest)) {
-      feedRate = sample.finish();
+      takeSample(sample, newest);
       sample = null;
     }
     if (current != null) {
@@ -129,6 +141,10 @@ final class Flow {
       if (newest - trial.start >= TRIAL_EPOCHS) {
         judge(current, newest);
       }
+    }
+    if (current == null && sample == null && newest >= tryNamingAt) {
+      tryNamingAt = Epochs.FOREVER;
+      sample = new FeedSample(peers, feed.namingBusyKeys(), members.stream().toArray(), newest);
     }
     for (Rendezvous rendezvous : retired) {
       rendezvous.trim(newest, 0);
@@ -180,9 +196,26 @@ final class Flow {
     return true;
   }
 
+  private void takeSample(FeedSample ready, long newest) {
+    double rate = ready.finish();
+    if (ready.feed().namesBusyKeys() == feed.namesBusyKeys()) {
+      noteRate(rate, newest + TRIAL_EPOCHS); // Keys take some epochs to prove busy.
+    } else if (2 * rate < feedRate) {
+      feed = ready.feed();
+      feedRate = rate;
+    }
+  }
+
+  private void noteRate(double rate, long soonestToTryNaming) {
+    feedRate = rate;
+    boolean mayGain =
+        rate > FEW_ROWS && !feed.namesBusyKeys() && feed.queries().getFirst() instanceof Query.States;
+    tryNamingAt = mayGain ? soonestToTryNaming : Epochs.FOREVER;
+  }
+
   private void judge(Rendezvous rendezvous, long newest) {
     long epochs = Math.max(1, rendezvous.epochsFed() - trial.epochsFed);
-    feedRate = (double) (rendezvous.rowsFed() - trial.rowsFed) / (double) epochs;
+    noteRate((double) (rendezvous.rowsFed() - trial.rowsFed) / (double) epochs, newest);
     if (feedRate * rendezvous.feeders() * (double) (newest - trial.start) > 2.0 * (double) saved) {
       retire();
     }

@@ -231,7 +231,7 @@ public final class Router implements Answerer {
         agenda,
         peers,
         entry,
-        () -> new Rendezvous(peers, agenda, entry.feed, storeFor(entry.feed)));
+        feed -> new Rendezvous(peers, agenda, feed, storeFor(feed)));
   }
 
   private Rendezvous.Store storeFor(Feed feed) {

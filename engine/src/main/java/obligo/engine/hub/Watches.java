@@ -164,6 +164,13 @@ final class Watches {
     return (words[watch * WIDTH + ROW] & READS_FIELDS) != 0;
   }
 
+  /** Has a node asked about the rest of a watch's window, unless it has been. */
+  void askFrom(int watch, int node, long from, Agenda agenda) {
+    if (from <= to(watch) && batch(watch).noteAsked(row(watch), node, from)) {
+      agenda.forward(batch(watch), row(watch), node, from, to(watch));
+    }
+  }
+
   /** Counts a question about a single epoch. False if the watch has had too many. */
   boolean mayFetch(int watch) {
     boolean may = (words[watch * WIDTH + ROW] & MOST_FETCHES) < MOST_FETCHES;

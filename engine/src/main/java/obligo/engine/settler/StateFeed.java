@@ -1,13 +1,19 @@
 package obligo.engine.settler;
 
+import java.util.Set;
+import java.util.HashSet;
 import obligo.planner.Values;
 import obligo.protocol.Feed;
 
 /** Answers a {@link Feed} of a state. */
 final class StateFeed extends OpenBatch {
+  /** The feeds of all partitions together name about so many keys at most. */
+  private static final int MOST_NAMED = 1 << 15;
+
   private final int node;
   private final Feed feed;
   private final StateHistory history;
+  private final Set<StateKey> named = new HashSet<>();
   private boolean hasBegun;
 
   StateFeed(int node, Request request, Feed feed, StateHistory history) {
@@ -29,10 +35,15 @@ final class StateFeed extends OpenBatch {
 
   @Override
   void findStates(long epoch) {
-    for (var change : history.changesInPart(through() + 1, epoch, !hasBegun, feed::has)) {
-      matches()
-          .addFed(
-              change.keyHigh(), change.keyLow(), node, change.epoch(), change.value(), Values.NONE);
+    boolean mayName = feed.namesBusyKeys() && named.size() <= MOST_NAMED / feed.partitions();
+    for (var change : history.changesInPart(through() + 1, epoch, !hasBegun, feed::has, mayName)) {
+      var key = new StateKey(change.keyHigh(), change.keyLow());
+      if (!named.contains(key)) {
+        matches().addFed(key.high(), key.low(), node, change.epoch(), change.value(), Values.NONE);
+      }
+      if (change.value() == Feed.BUSY) {
+        named.add(key);
+      }
     }
     hasBegun = true;
   }

@@ -43,6 +43,11 @@ final class StateHistory {
   /** A row of a {@link Feed}. */
   record Change(long epoch, long keyHigh, int keyLow, int value) {}
 
+  /** A key is busy once it has been set so often within so many epochs. */
+  private static final int BUSY_CHANGES = 6;
+
+  private static final int BUSY_EPOCHS = 24;
+
   private StateLog log = new StateLog();
 
   /** It always has an entry before {@code first}. */
@@ -213,10 +218,15 @@ final class StateHistory {
    * @param isNew whether the reader knows nothing yet, and so needs the values at {@code from}
    */
   List<Change> changes(long from, long to, boolean isNew, LongPredicate chosen) {
+    return changes(from, to, isNew, chosen, /* namesBusyKeys= */ false);
+  }
+
+  private List<Change> changes(
+      long from, long to, boolean isNew, LongPredicate chosen, boolean namesBusyKeys) {
     List<Change> changes = new ArrayList<>();
     if (from < first) {
       changes.add(new Change(from, 0, 0, Feed.RESET + Matches.UNKNOWN));
-      changes.addAll(to < first ? List.of() : changes(first, to, true, chosen));
+      changes.addAll(to < first ? List.of() : changes(first, to, true, chosen, namesBusyKeys));
       return changes;
     }
     // A reader that comes from the forgotten epochs has been told that every key is unknown.
@@ -236,9 +246,9 @@ final class StateHistory {
     IntConsumer telling =
         row -> {
           if (chosen.test(log.high(row))) {
+            int value = namesBusyKeys && row >= later && isBusyAndOff(row) ? Feed.BUSY : log.value(row);
             changes.add(
-                new Change(
-                    Math.max(from, log.epoch(row)), log.high(row), log.low(row), log.value(row)));
+                new Change(Math.max(from, log.epoch(row)), log.high(row), log.low(row), value));
           }
         };
     inForce.forEach(telling);
@@ -249,9 +259,22 @@ final class StateHistory {
     return changes;
   }
 
-  /** The same from whichever part has these epochs. */
-  List<Change> changesInPart(long from, long to, boolean isNew, LongPredicate chosen) {
-    return partWith(from).changes(from, to, isNew || from == first, chosen);
+  /** The same from whichever part has these epochs. See {@link Feed#namesBusyKeys}. */
+  List<Change> changesInPart(
+      long from, long to, boolean isNew, LongPredicate chosen, boolean namesBusyKeys) {
+    return partWith(from).changes(from, to, isNew || from == first, chosen, namesBusyKeys);
+  }
+
+  /**
+   * Whether a row's key is busy, and was off until then. An answer about it from there on, which
+   * takes it to be off unless it says otherwise, then continues the feed.
+   */
+  private boolean isBusyAndOff(int row) {
+    int oldest = log.earlierBy(row, BUSY_CHANGES - 1);
+    return oldest != StateLog.NONE
+        && log.epoch(row) - log.epoch(oldest) < BUSY_EPOCHS
+        && log.value(log.earlier(row)) == Matches.OFF
+        && outlasts(log.earlier(row), resets.lastThrough(log.epoch(row)));
   }
 
   private boolean outlasts(int row, int reset) {

@@ -198,6 +198,15 @@ final class StateLog {
     return (int) word(row, 1);
   }
 
+  /** The row of the same key so many before this one, or {@link #NONE}. */
+  int earlierBy(int row, int steps) {
+    int found = depth(row) < steps ? NONE : row;
+    for (int left = steps; left > 0 && found != NONE; left--) {
+      found = earlier(found);
+    }
+    return found;
+  }
+
   long epoch(int row) {
     return word(row, 2) >> VALUE_BITS;
   }

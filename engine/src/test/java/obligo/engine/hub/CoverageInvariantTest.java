@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
  * out of credit and room. {@code -Dcoverage.seeds=N} runs more cases.
  */
 class CoverageInvariantTest {
+  private static final int FIRST_OF_A_STATE = 8;
   private static final int[] ODD = {1, 3};
   private static final int[] ALL = {0, 1, 2, 3};
   private static final Plan PLAN =
@@ -63,16 +64,25 @@ class CoverageInvariantTest {
     runCases(_ -> false);
   }
 
+  /** Few obligations ask about a state whose keys keep changing, so members are asked about those. */
+  @Test
+  void theyAlsoDoIfAFeedNamesBusyKeys() {
+    int seeds = Integer.getInteger("coverage.seeds", 100) / 2;
+    long withNames =
+        IntStream.range(0, seeds).parallel().filter(seed -> run(seed, Lookup::isDueAtEnd, true)).count();
+    assertThat(withNames).as("cases that had such a feed").isGreaterThan(seeds / 4);
+  }
+
   private static void runCases(Predicate<Lookup> dueAtEnd) {
     int seeds = Integer.getInteger("coverage.seeds", 100);
     long withFeeds =
-        IntStream.range(0, seeds).parallel().filter(seed -> run(seed, dueAtEnd)).count();
+        IntStream.range(0, seeds).parallel().filter(seed -> run(seed, dueAtEnd, false)).count();
     assertThat(withFeeds).as("cases that had a rendezvous").isGreaterThan(seeds / 4);
   }
 
-  private static boolean run(int seed, Predicate<Lookup> dueAtEnd) {
+  private static boolean run(int seed, Predicate<Lookup> dueAtEnd, boolean isBusy) {
     try {
-      return new Case(seed, dueAtEnd).run();
+      return new Case(seed, dueAtEnd, isBusy).run();
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError("seed " + seed, e);
     }
@@ -84,6 +94,7 @@ class CoverageInvariantTest {
     private final int epochs;
     private final boolean hasPast;
     private final int keys;
+    private final boolean isBusy;
     private final List<TraceJournal> journals;
     private final TestCluster cluster;
     private final Router router;
@@ -94,13 +105,14 @@ class CoverageInvariantTest {
     private long nowMs;
     private long lowWatermark;
 
-    Case(int seed, Predicate<Lookup> dueAtEnd) {
+    Case(int seed, Predicate<Lookup> dueAtEnd, boolean isBusy) {
+      this.isBusy = isBusy;
       this.dueAtEnd = dueAtEnd;
       random = new SplittableRandom(seed);
       // Only a long case makes an index or a rendezvous forget by age.
-      epochs = seed % 10 == 0 ? 1300 : 80;
+      epochs = isBusy ? 200 : seed % 10 == 0 ? 1300 : 80;
       hasPast = random.nextInt(4) == 0;
-      keys = 1 + random.nextInt(random.nextBoolean() ? 6 : 200);
+      keys = isBusy ? 48 : 1 + random.nextInt(random.nextBoolean() ? 6 : 200);
       journals = Stream.generate(this::trace).limit(4).toList();
       // These follow from the seed alone, so that they change no other draw.
       long stateBytes = seed % 3 == 0 ? 1 << 26 : 100L << (seed % 7);
@@ -127,7 +139,7 @@ class CoverageInvariantTest {
           epoch < epochs - random.nextInt(20);
           epoch = trace.getLast().through() + 1) {
         List<Event> events =
-            Stream.generate(() -> event(random.nextInt(3))).limit(random.nextInt(6)).toList();
+            Stream.generate(() -> event(random.nextInt(3))).limit(random.nextInt(isBusy ? 150 : 6)).toList();
         Batch.End end = random.nextInt(rarity) == 0 ? Batch.End.GAP : Batch.End.SEAL;
         long through = epoch + (random.nextInt(10) == 0 ? random.nextInt(8) : 0);
         trace.add(new Batch(epoch, 0, events, end, through, random.nextInt(rarity) == 0, false));
@@ -158,7 +170,7 @@ class CoverageInvariantTest {
           settle();
           open.keySet().forEach(CheckedBatch::requireUpToDate);
         }
-        fed |= cluster.openFeeds() > 0;
+        fed |= isBusy ? cluster.namesBusyKeys() : cluster.openFeeds() > 0;
       }
       settle();
       assertThat(open).as("batches without a last answer").isEmpty();
@@ -177,9 +189,9 @@ class CoverageInvariantTest {
       var batch =
           new CheckedBatch(isMixed ? new Obligations() : new Obligations(nodes), journals, hasPast);
       long epoch = Math.max(0, present - (random.nextInt(8) == 0 ? random.nextInt(epochs / 2) : 0));
-      int firstRule = random.nextInt(PLAN.rules().size());
-      int rules = 1 + random.nextInt(4);
-      for (int left = 1 + random.nextInt(30); left > 0; left--) {
+      int firstRule = isBusy ? FIRST_OF_A_STATE : random.nextInt(PLAN.rules().size());
+      int rules = isBusy ? 2 : 1 + random.nextInt(4);
+      for (int left = 1 + random.nextInt(isBusy ? 12 : 30); left > 0; left--) {
         Lookup lookup =
             PLAN.rule((firstRule + random.nextInt(rules)) % PLAN.rules().size())
                 .lookups()

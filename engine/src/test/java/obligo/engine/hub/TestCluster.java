@@ -99,6 +99,12 @@ final class TestCluster implements Peers {
         .count();
   }
 
+  boolean namesBusyKeys() {
+    return nodes.stream()
+        .flatMap(node -> node.open.stream())
+        .anyMatch(asked -> Feed.isFeed(asked.batch) && Feed.of(asked.batch, List.of()).namesBusyKeys());
+  }
+
   private Frame carried(Frame frame) {
     List<Frame> arrived = new ArrayList<>();
     writer.write(frame);

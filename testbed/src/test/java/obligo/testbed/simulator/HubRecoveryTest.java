@@ -90,9 +90,8 @@ class HubRecoveryTest {
     assertThat(catchingUp()).isEmpty();
   }
 
-  /** The members leave the state's past to their journals, and feed its keys from there. */
+  /** The members have shed the state's past, and most of its changes are of a few busy keys. */
   @Test
-  @KnownBug(value = "ported tests", fails = "to be less than: 38400L")
   void soDoesAnAbsenceWhileAStateOutgrowsItsShareOfTheHeap() {
     churn = 200;
     start("always[0,5] not recalled", Tuning.DEFAULT, 40L << 20);
