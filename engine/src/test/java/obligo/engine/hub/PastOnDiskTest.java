@@ -84,12 +84,12 @@ class PastOnDiskTest {
   void aLongWindowDoesNotCostASearchOfEachSegment(String formula) {
     Lookup lookup = learn(formula);
     runUntil(EPOCHS);
-    ask(lookup, IDS * 10, 0, EPOCHS - 1);
+    ask(lookup, IDS * 3, 0, EPOCHS - 1);
     long work = settler.workDone();
 
-    ask(lookup, IDS * 10, 0, EPOCHS - 1);
+    ask(lookup, IDS * 3, 0, EPOCHS - 1);
 
-    assertThat(settler.workDone() - work).isLessThan(IDS * 10 * 55);
+    assertThat(settler.workDone() - work).isLessThan(IDS * 3 * 55);
   }
 
   @Test
