@@ -2,6 +2,7 @@ package obligo.engine;
 
 import java.util.function.Supplier;
 import obligo.engine.settler.Settler;
+import obligo.formats.Format;
 import obligo.model.Epochs;
 import obligo.model.SavedEpochs;
 import obligo.verdicts.VerdictProducer;
@@ -34,12 +35,16 @@ final class JournalRelease {
   private int lastBytes;
   private boolean wasLastForRoom;
 
+  /** That checkpoint has instances, so only a release may replace it. */
+  private boolean hasTheOldCores;
+
   JournalRelease(
       MonitorContext context, SavedEpochs journal, VerdictProducer producer, Settler settler) {
     this.context = context;
     this.journal = journal;
     this.producer = producer;
     this.settler = settler;
+    hasTheOldCores = journal.checkpoint().filter(Format.CHECKPOINT::isFormatOf).isPresent();
   }
 
   /** The low watermark that the hub may be told. */
@@ -65,7 +70,7 @@ final class JournalRelease {
         unlogged = new Unlogged(needed.get(), producer.newsStamp());
       }
       checkpoint();
-    } else if (awaitsSettler) {
+    } else if (awaitsSettler || mustNoteStates()) {
       checkpoint();
     }
     if (unlogged != null && producer.logged(unlogged.newsStamp())) {
@@ -74,14 +79,19 @@ final class JournalRelease {
     }
   }
 
+  private boolean mustNoteStates() {
+    return settler.hasUnnotedStates() && !hasTheOldCores;
+  }
+
   private void checkpoint() {
     long needed = Math.min(lowWatermark(), ofTheCluster);
     long keepFrom = Math.min(needed, journal.next());
-    boolean isDue = isWorthACheckpoint(keepFrom);
+    boolean isDue = isWorthACheckpoint(keepFrom) || mustNoteStates();
     awaitsSettler = isDue && !settler.prepareCheckpoint(keepFrom);
     if (isDue && !awaitsSettler) {
       byte[] checkpoint = settler.checkpoint(keepFrom, journal.first());
       lastBytes = checkpoint.length;
+      hasTheOldCores = false;
       wasLastForRoom = journal.isShortOfRoom();
       journal.saveCheckpoint(
           checkpoint,

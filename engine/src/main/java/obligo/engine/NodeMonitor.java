@@ -176,6 +176,7 @@ public final class NodeMonitor implements Monitor {
               journal.checkpoint().filter(_ -> durability.isReplicated()),
               plans.rulebook()));
       late.inherit(plans.inherited().lateEvents());
+      settler.noteAllRulesHeard();
       durable = newDurablePath(late);
       owner =
           new EventOwner(

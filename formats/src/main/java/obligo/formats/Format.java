@@ -83,7 +83,7 @@ public enum Format {
   BOOKMARK(Scope.STORED, 'M', 1),
 
   /** The states that a node's settler saves. */
-  NODE_CHECKPOINT(Scope.STORED, 'N', 1),
+  NODE_CHECKPOINT(Scope.STORED, 'N', 1, 2),
   /**
    * The rows of a node's state store, and the commits that change them. From version 3, a row may
    * have matches that its cursor does not cover yet. Version 4 says how late a trigger came, and

@@ -45,7 +45,11 @@ public record Feed(List<Query> queries, int partition, int partitions, boolean n
 
   /** The feed that a batch with these queries asks for. */
   public static Feed of(Obligations batch, List<Query> queries) {
-    return new Feed(queries, (int) batch.keyHigh(0), (int) batch.keyLow(0), (batch.keyHigh(0) & NAMES_BUSY_KEYS) != 0);
+    return new Feed(
+        queries,
+        (int) batch.keyHigh(0),
+        (int) batch.keyLow(0),
+        (batch.keyHigh(0) & NAMES_BUSY_KEYS) != 0);
   }
 
   /** The batch that asks these nodes for it, from an epoch on. */

@@ -1,8 +1,8 @@
 package obligo.engine.hub;
 
-import it.unimi.dsi.fastutil.ints.IntSets;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntSets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,7 +16,8 @@ import obligo.protocol.Matches;
 
 /**
  * The changes that members have fed of one state. A reset sets all keys of its node, and has the
- * key zero. A member that has named a key as {@linkplain Feed#BUSY busy} is asked about it from then on.
+ * key zero. A member that has named a key as {@linkplain Feed#BUSY busy} is asked about it from
+ * then on.
  */
 final class FedStates implements Rendezvous.Store {
   private record Key(long high, int low) {}
@@ -62,7 +63,8 @@ final class FedStates implements Rendezvous.Store {
       int value = (int) matches.value(at);
       boolean isReset = value >= Feed.RESET && value != Feed.BUSY;
       var change =
-          new Change(matches.epoch(at), isReset, matches.node(at), isReset ? value - Feed.RESET : value);
+          new Change(
+              matches.epoch(at), isReset, matches.node(at), isReset ? value - Feed.RESET : value);
       fresh.add(new Fed(new Key(matches.keyHigh(at), matches.keyLow(at)), change));
     }
   }

@@ -31,7 +31,11 @@ final class FeedSample {
     first = Math.max(0, newest - EPOCHS);
     last = Math.max(first + 1, newest);
     var part =
-        new Feed(feed.queries(), feed.partition() * ONE_KEY_IN, feed.partitions() * ONE_KEY_IN, feed.namesBusyKeys());
+        new Feed(
+            feed.queries(),
+            feed.partition() * ONE_KEY_IN,
+            feed.partitions() * ONE_KEY_IN,
+            feed.namesBusyKeys());
     for (int node : nodes) {
       NodeListener listener = answers -> count(node, answers);
       inquiries.add(peers.ask(node, part.toBatch(new int[] {node}, first), listener));

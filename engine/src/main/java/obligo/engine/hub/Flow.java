@@ -1,14 +1,14 @@
 package obligo.engine.hub;
 
-import obligo.model.Epochs;
-import obligo.planner.Query;
-import java.util.function.Function;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import obligo.model.Epochs;
+import obligo.planner.Query;
 import obligo.protocol.Feed;
 import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
@@ -23,8 +23,9 @@ import org.jspecify.annotations.Nullable;
  * are older than the rendezvous count in the same way: a few are forwarded, and a backlog has the
  * members feed its epochs once. Every route gives the same answers.
  *
- * <p>If a state's feed costs too much, it samples one that {@linkplain Feed#namesBusyKeys names busy
- * keys}. That is not the first choice, since a busy key is often the one that most obligations ask about.
+ * <p>If a state's feed costs too much, it samples one that {@linkplain Feed#namesBusyKeys names
+ * busy keys}. That is not the first choice, since a busy key is often the one that most obligations
+ * ask about.
  */
 final class Flow {
   /** Starting a rendezvous is taken to cost as much as feeding so many epochs, besides its past. */
@@ -65,7 +66,6 @@ final class Flow {
   private double feedRate = Double.NaN;
 
   private @Nullable FeedSample sample;
-
 
   /** When to sample a feed that names busy keys, if there is no rendezvous by then. */
   private long tryNamingAt = Epochs.FOREVER;
@@ -209,7 +209,9 @@ final class Flow {
   private void noteRate(double rate, long soonestToTryNaming) {
     feedRate = rate;
     boolean mayGain =
-        rate > FEW_ROWS && !feed.namesBusyKeys() && feed.queries().getFirst() instanceof Query.States;
+        rate > FEW_ROWS
+            && !feed.namesBusyKeys()
+            && feed.queries().getFirst() instanceof Query.States;
     tryNamingAt = mayGain ? soonestToTryNaming : Epochs.FOREVER;
   }
 

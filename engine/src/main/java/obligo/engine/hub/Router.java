@@ -228,10 +228,7 @@ public final class Router implements Answerer {
 
   private Flow newFlow(FeedCatalogue.Entry entry) {
     return new Flow(
-        agenda,
-        peers,
-        entry,
-        feed -> new Rendezvous(peers, agenda, feed, storeFor(feed)));
+        agenda, peers, entry, feed -> new Rendezvous(peers, agenda, feed, storeFor(feed)));
   }
 
   private Rendezvous.Store storeFor(Feed feed) {

@@ -21,6 +21,7 @@ import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.language.State;
 import obligo.model.Batch;
+import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.SavedEpochs;
 import obligo.protocol.KeyDigest;
@@ -52,6 +53,11 @@ final class NodeStates {
   /** Each version of the rules has its own object for a state. */
   private final IdentityHashMap<State, StateHistory> byObject = new IdentityHashMap<>();
 
+  final UnheardStates unheard = new UnheardStates();
+
+  /** The added states whose event types the last checkpoint has. */
+  private final Set<String> noted = new HashSet<>();
+
   private Followed[] followed = {};
   private long next = Long.MAX_VALUE;
   private long shedUntil;
@@ -79,6 +85,7 @@ final class NodeStates {
    */
   void declare(State state) {
     declared.put(state.name(), state);
+    unheard.noteDeclared(state.name());
     eventTypes.set(state.from().id());
     eventTypes.set(state.to().id());
     long first = Math.max(addedAt.getOrDefault(state.name(), 0L), journal.first());
@@ -161,6 +168,7 @@ final class NodeStates {
       return Set.of();
     }
     Set<Integer> types = new HashSet<>();
+    unheard.addTypesTo(types);
     for (Followed each : followed) {
       types.add(each.state.from().id());
       if (!each.history.isOffByDefault()) {
@@ -171,7 +179,7 @@ final class NodeStates {
   }
 
   private long mostSetKeys() {
-    long keys = 0;
+    long keys = unheard.mostKeys();
     for (Followed each : followed) {
       keys += each.history.mostSetKeys();
     }
@@ -254,18 +262,45 @@ final class NodeStates {
     return Stream.of(followed).anyMatch(each -> each.history.lacksACheckpointAt(keepFrom));
   }
 
-  /** Forgets what no epoch from this one on needs, and writes each history after its name. */
+  /** Whether a successor would know nothing of some added state until it has heard the rules. */
+  boolean hasUnnotedStates() {
+    return !noted.containsAll(addedAt.keySet());
+  }
+
+  /**
+   * Forgets what no epoch from this one on needs, and writes the rest.
+   *
+   * <pre>
+   * checkpoint = count (name history)... added...
+   * added      = name, its first epoch, the types of its two events      from version 2
+   * </pre>
+   */
   byte[] checkpoint(long keepFrom, long ifSmallFrom) {
     shedUntil = shedUntil <= keepFrom ? 0 : shedUntil;
     var out = new ByteWriter();
     Format.NODE_CHECKPOINT.writeHeader(out);
-    out.writeVarint(histories.size());
-    histories.forEach(
+    // A restore may yet undo a state that has not begun, and then nothing would declare its
+    // history.
+    var begun = new TreeMap<>(histories);
+    addedAt.forEach(
+        (name, start) -> begun.computeIfPresent(name, (_, its) -> its.next() > start ? its : null));
+    out.writeVarint(begun.size());
+    begun.forEach(
         (name, history) -> {
           boolean isSmall = history.shedUntil() == 0 && history.holdsAtMost(FEW_VALUES);
           out.writeText(name);
           history.checkpoint(isSmall ? Math.min(keepFrom, ifSmallFrom) : keepFrom, out);
         });
+    for (State state : declared.values()) {
+      Long start = addedAt.get(state.name());
+      if (start != null) {
+        noted.add(state.name());
+        out.writeText(state.name());
+        out.writeVarint(start);
+        out.writeVarint(state.from().id());
+        out.writeVarint(state.to().id());
+      }
+    }
     return out.toByteArray();
   }
 
@@ -278,8 +313,19 @@ final class NodeStates {
     for (int left = in.readCount(); left > 0; left--) {
       histories.put(in.readText(), StateHistory.load(in, chosen));
     }
-    in.expectEnd();
     long trusted = journal.mayCheckpointBeAhead() ? journal.first() : journal.next();
     histories.values().forEach(history -> history.rewindTo(trusted));
+    while (in.hasMore()) {
+      String name = in.readText();
+      long start = in.readAtMost(Epochs.FOREVER);
+      Set<Integer> types = Set.copyOf(List.of(in.readInt(), in.readInt()));
+      StateHistory saved = histories.get(name);
+      noted.add(name);
+      unheard.add(
+          name,
+          types,
+          saved == null ? start : saved.next(),
+          saved == null ? 0 : saved.mostSetKeys());
+    }
   }
 }

@@ -110,6 +110,7 @@ public final class Settler implements Answerer {
   private long workDone;
   private int busiest;
   private int addedFields;
+  private int knownTypes;
   private Crowd crowd = Crowd.UNKNOWN;
 
   /**
@@ -174,6 +175,7 @@ public final class Settler implements Answerer {
   /** Learns a version of the rules. The queries of earlier ones can still be asked. */
   public void addPlan(Plan plan) {
     hasPlan = true;
+    knownTypes = Math.max(knownTypes, plan.ruleSet().schema().types().size());
     hasStates |= !plan.ruleSet().states().isEmpty();
     isIdle = false;
     replays.forEach(StateReplay::end);
@@ -283,7 +285,13 @@ public final class Settler implements Answerer {
 
   /** A step for when nobody can ask yet, which is taken only if there are states to keep up. */
   public boolean followStates(int budget) {
-    return hasStates && knowsItsStates() && step(budget);
+    workDone += states.unheard.catchUp(journal, saved.next(), knownTypes, budget);
+    return (hasStates && step(budget)) || states.unheard.isBehind(saved.next());
+  }
+
+  /** Notes that it has been given every version that the log has. */
+  public void noteAllRulesHeard() {
+    states.unheard.clear();
   }
 
   public LastingStates lastingStates() {
@@ -321,6 +329,13 @@ public final class Settler implements Answerer {
    */
   public boolean knowsItsStates() {
     return hasPlan && states.areAllDeclared();
+  }
+
+  /**
+   * Whether a state has been added that a successor could not count the keys of without the log.
+   */
+  public boolean hasUnnotedStates() {
+    return states.hasUnnotedStates() && knowsItsStates();
   }
 
   /** Whether a checkpoint from this epoch on would be quick. If not, steps will make it so. */

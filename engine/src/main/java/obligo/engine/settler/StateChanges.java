@@ -32,7 +32,9 @@ public final class StateChanges {
     List<StateHistory.Change> changes = new ArrayList<>();
     for (long start = from; start <= to; start = history.endOfPart(start)) {
       long last = Math.min(to, history.endOfPart(start) - 1);
-      changes.addAll(history.changesInPart(start, last, /* isNew= */ false, _ -> true, /* namesBusyKeys= */ false));
+      changes.addAll(
+          history.changesInPart(
+              start, last, /* isNew= */ false, _ -> true, /* namesBusyKeys= */ false));
     }
     if (changes.stream().anyMatch(change -> change.value() >= Feed.RESET)) {
       return false;

@@ -1,7 +1,7 @@
 package obligo.engine.settler;
 
-import java.util.Set;
 import java.util.HashSet;
+import java.util.Set;
 import obligo.planner.Values;
 import obligo.protocol.Feed;
 

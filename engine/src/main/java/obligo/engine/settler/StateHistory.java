@@ -246,7 +246,8 @@ final class StateHistory {
     IntConsumer telling =
         row -> {
           if (chosen.test(log.high(row))) {
-            int value = namesBusyKeys && row >= later && isBusyAndOff(row) ? Feed.BUSY : log.value(row);
+            int value =
+                namesBusyKeys && row >= later && isBusyAndOff(row) ? Feed.BUSY : log.value(row);
             changes.add(
                 new Change(Math.max(from, log.epoch(row)), log.high(row), log.low(row), value));
           }

@@ -64,12 +64,17 @@ class CoverageInvariantTest {
     runCases(_ -> false);
   }
 
-  /** Few obligations ask about a state whose keys keep changing, so members are asked about those. */
+  /**
+   * Few obligations ask about a state whose keys keep changing, so members are asked about those.
+   */
   @Test
   void theyAlsoDoIfAFeedNamesBusyKeys() {
     int seeds = Integer.getInteger("coverage.seeds", 100) / 2;
     long withNames =
-        IntStream.range(0, seeds).parallel().filter(seed -> run(seed, Lookup::isDueAtEnd, true)).count();
+        IntStream.range(0, seeds)
+            .parallel()
+            .filter(seed -> run(seed, Lookup::isDueAtEnd, true))
+            .count();
     assertThat(withNames).as("cases that had such a feed").isGreaterThan(seeds / 4);
   }
 
@@ -139,7 +144,9 @@ class CoverageInvariantTest {
           epoch < epochs - random.nextInt(20);
           epoch = trace.getLast().through() + 1) {
         List<Event> events =
-            Stream.generate(() -> event(random.nextInt(3))).limit(random.nextInt(isBusy ? 150 : 6)).toList();
+            Stream.generate(() -> event(random.nextInt(3)))
+                .limit(random.nextInt(isBusy ? 150 : 6))
+                .toList();
         Batch.End end = random.nextInt(rarity) == 0 ? Batch.End.GAP : Batch.End.SEAL;
         long through = epoch + (random.nextInt(10) == 0 ? random.nextInt(8) : 0);
         trace.add(new Batch(epoch, 0, events, end, through, random.nextInt(rarity) == 0, false));

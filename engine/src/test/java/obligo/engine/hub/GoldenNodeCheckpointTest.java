@@ -15,6 +15,8 @@ import obligo.planner.Need;
 import obligo.planner.Plan;
 import obligo.planner.Values;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GoldenNodeCheckpointTest {
   private static final String RULES =
@@ -25,8 +27,9 @@ class GoldenNodeCheckpointTest {
       rule r on u: up at a expect open(id == u.id) at a
       """;
 
-  @Test
-  void storedStatesOutliveTheirJournalAndARenumbering() {
+  @ParameterizedTest
+  @ValueSource(strings = {"node-checkpoint.1", "node-checkpoint.2"})
+  void storedStatesOutliveTheirJournalAndARenumbering(String version) {
     var journal =
         new TraceJournal(
             List.of(
@@ -46,7 +49,7 @@ class GoldenNodeCheckpointTest {
     golden.pin("states.bin", settler.checkpoint(4));
     journal.releaseBefore(4);
 
-    byte[] stored = golden.sample("states.bin", () -> settler.checkpoint(4));
+    byte[] stored = Golden.of(version).sample("states.bin", () -> settler.checkpoint(4));
     var successor = new Settler(0, journal, TestCluster.SECRET, 0, stored);
     Plan renumbered = plan("state closed(id) from down to up\n" + RULES);
     successor.addPlan(renumbered);
@@ -57,6 +60,34 @@ class GoldenNodeCheckpointTest {
     successor.accept(batch.obligations, -1, new TestCluster.TestReply(batch::answered));
     assertThat(successor.step(100)).isFalse();
     assertThat(batch.hasEnded()).isTrue();
+  }
+
+  /** Its rules have no state, and it has not heard of the later ones. */
+  @Test
+  void aSuccessorCountsTheEventsThatCouldSetTheKeysOfAnAddedState() {
+    var journal =
+        new TraceJournal(
+            List.of(
+                Batch.sealed(0, List.of(event(0, 1))),
+                Batch.sealed(1, List.of(event(0, 2), event(1, 3), event(2, 4), event(0, 5)))));
+    var settler = new Settler(0, journal, TestCluster.SECRET, 0, null);
+    Plan later = plan(RULES + "event other(id: int)");
+    settler.addStates(later.ruleSet().states(), 1);
+    settler.addPlan(later);
+    Golden golden = Golden.of(Format.NODE_CHECKPOINT.id());
+    golden.pin("added.bin", settler.checkpoint(0));
+    journal.saveNext();
+    journal.saveNext();
+
+    byte[] stored = golden.sample("added.bin", () -> settler.checkpoint(0));
+    var successor = new Settler(0, journal, TestCluster.SECRET, 0, stored);
+    successor.addPlan(
+        plan(
+            "event up(id: int) event down(id: int) event other(id: int) rule r on u: up at a expect up at a"));
+
+    assertThat(successor.followStates(100)).isFalse();
+    assertThat(successor.typesBeyond(3)).isEmpty();
+    assertThat(successor.typesBeyond(2)).containsExactlyInAnyOrder(0, 1);
   }
 
   @Test

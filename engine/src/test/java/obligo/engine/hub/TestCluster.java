@@ -102,7 +102,8 @@ final class TestCluster implements Peers {
   boolean namesBusyKeys() {
     return nodes.stream()
         .flatMap(node -> node.open.stream())
-        .anyMatch(asked -> Feed.isFeed(asked.batch) && Feed.of(asked.batch, List.of()).namesBusyKeys());
+        .anyMatch(
+            asked -> Feed.isFeed(asked.batch) && Feed.of(asked.batch, List.of()).namesBusyKeys());
   }
 
   private Frame carried(Frame frame) {

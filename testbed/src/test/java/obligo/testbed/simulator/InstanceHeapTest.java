@@ -14,7 +14,6 @@ import java.util.stream.LongStream;
 import obligo.backtest.Budget;
 import obligo.engine.heap.HeapShare;
 import obligo.engine.heap.ProcessHeap;
-import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Verdict;
@@ -224,7 +223,6 @@ class InstanceHeapTest {
   }
 
   @Test
-  @KnownBug(value = "H81", fails = "Expecting value to be false but was true")
   void soDoesItThoseOfAStateThatWasAdded() {
     var cluster =
         new SmallCluster(
