@@ -20,9 +20,18 @@ public final class RecentPast {
   private RecentPast() {}
 
   public static long epochsFor(RulePlan rule) {
+    return epochsFor(rule, LATE_EPOCHS);
+  }
+
+  /** Those of them that are asked about while no owner is late. */
+  public static long usualEpochsFor(RulePlan rule) {
+    return epochsFor(rule, 0);
+  }
+
+  private static long epochsFor(RulePlan rule, int lateEpochs) {
     long past = rule.lookups().stream().mapToLong(lookup -> -lookup.first()).reduce(0, Math::max);
     long future = Plans.allLookups(rule).mapToLong(Lookup::last).reduce(0, Math::max);
     long lastMove = future < 2 * STORED_AGE_EPOCHS ? future : STORED_AGE_EPOCHS;
-    return past + Math.max(LATE_EPOCHS, lastMove + MOVING_EPOCHS);
+    return past + Math.max(lateEpochs, lastMove + MOVING_EPOCHS);
   }
 }

@@ -7,7 +7,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import obligo.engine.rules.RecentPast;
 import obligo.model.Batch;
+import obligo.planner.RulePlan;
 import obligo.state.Scratch;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +85,7 @@ final class KeyIndex {
   private @Nullable SegmentFilter filter;
   private long mostBytes;
   private long keptEpochs = 1;
+  private int keptOnDisk = 1;
   private long now;
   private long reviewAt;
   private long workDone;
@@ -91,10 +94,22 @@ final class KeyIndex {
     this.scratch = scratch;
   }
 
-  /** It keeps so many of the newest epochs whether they are used or not. */
-  void resize(long bytesAtMost, long epochs) {
+  void resize(long bytesAtMost) {
     mostBytes = bytesAtMost;
-    keptEpochs = epochs;
+  }
+
+  /**
+   * Has it keep the newest epochs that a rule may ask about, whether they are used or not. Those
+   * that only a late owner needs are not worth the disk's time, since one scan brings them back.
+   */
+  void keepFor(RulePlan rule) {
+    keptEpochs = Math.max(keptEpochs, RecentPast.epochsFor(rule));
+    keptOnDisk = Math.clamp(RecentPast.usualEpochsFor(rule), keptOnDisk, MOST_UNUSED_ON_DISK);
+  }
+
+  /** How many of the newest epochs it keeps in the heap, if it has the room. */
+  long keptEpochs() {
+    return keptEpochs;
   }
 
   /** The heap that it takes, by estimate. */
@@ -235,9 +250,7 @@ final class KeyIndex {
   }
 
   private boolean isWanted(Entry entry) {
-    return isUsedLately(entry)
-        || now < entry.wantedUntil
-        || now - entry.filedAt < Math.min(keptEpochs, MOST_UNUSED_ON_DISK);
+    return isUsedLately(entry) || now < entry.wantedUntil || now - entry.filedAt < keptOnDisk;
   }
 
   private @Nullable Entry nextToEvict() {

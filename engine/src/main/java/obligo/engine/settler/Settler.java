@@ -8,7 +8,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
-import obligo.engine.rules.RecentPast;
 import obligo.language.State;
 import obligo.model.Batch;
 import obligo.model.Epochs;
@@ -106,7 +105,6 @@ public final class Settler implements Answerer {
   private boolean hasStates;
   private boolean isIdle;
   private boolean hasGivenWay;
-  private long keptEpochs = 1;
   private long workDone;
   private int busiest;
   private int addedFields;
@@ -169,7 +167,7 @@ public final class Settler implements Answerer {
     brief.resize(3 * limits.roomBytes());
     past.resize(limits.roomBytes());
     others.resize(limits.roomBytes());
-    index.resize(limits.indexBytes(), keptEpochs);
+    index.resize(limits.indexBytes());
   }
 
   /** Learns a version of the rules. The queries of earlier ones can still be asked. */
@@ -189,9 +187,7 @@ public final class Settler implements Answerer {
         outdatesIndex |= filer.serve(events);
       }
     }
-    keptEpochs =
-        plan.rules().stream().mapToLong(RecentPast::epochsFor).reduce(keptEpochs, Math::max);
-    index.resize(limits.indexBytes(), keptEpochs);
+    plan.rules().forEach(index::keepFor);
     if (outdatesIndex) {
       scans.forEach(scan -> scan.end(batch -> queueOf(batch).add(batch)));
       index.clear();
@@ -481,7 +477,8 @@ public final class Settler implements Answerer {
     } else if (batch.through() >= live.through()) {
       goLive(batch);
     } else if (batch.waitIn(past)) {
-      boolean isRecent = journal.ageOf(batch.through()) <= Math.min(keptEpochs, RECENT_EPOCHS);
+      boolean isRecent =
+          journal.ageOf(batch.through()) <= Math.min(index.keptEpochs(), RECENT_EPOCHS);
       (isRecent && !batch.lacksStates() ? recentScan : distantScan).add(batch);
     }
   }

@@ -109,6 +109,18 @@ class PastOnDiskTest {
     assertThat(disk.bytes()).isLessThan(most / 10);
   }
 
+  /** The heap has no room for the 300 epochs that a late owner could ask about. */
+  @Test
+  void shortWindowsLeaveTheDiskAlone() {
+    Plan plan = plan("once[0,5] release(id == h.id)", "");
+    settler.addPlan(plan);
+
+    runUntil(500);
+
+    assertThat(settler.indexBytes()).isGreaterThan(SHARE / 2);
+    assertThat(disk.bytes()).isZero();
+  }
+
   private static Stream<Event> events(int type, long epoch) {
     return LongStream.range(IDS * epoch, IDS * (epoch + 1)).mapToObj(id -> event(type, id));
   }
@@ -118,19 +130,21 @@ class PastOnDiskTest {
   }
 
   private Lookup learn(String formula) {
-    Plan plan =
-        Plan.of(
-            Rules.compile(
-                """
-                event hold(id: int, note: text) event release(id: int, note: text)
-                state held(id) from hold to release
-                rule others on h: hold at n expect once[0,5] hold(id == h.id) at all
-                rule r on h: hold at n expect %s at all
-                """
-                    .formatted(formula),
-                new Topology(List.of("n"), Map.of())));
+    Plan plan = plan(formula, "state held(id) from hold to release");
     settler.addPlan(plan);
     return plan.rule(1).lookups().getFirst();
+  }
+
+  private static Plan plan(String formula, String states) {
+    return Plan.of(
+        Rules.compile(
+            """
+            event hold(id: int, note: text) event release(id: int, note: text) %s
+            rule others on h: hold at n expect once[0,5] hold(id == h.id) at all
+            rule r on h: hold at n expect %s at all
+            """
+                .formatted(states, formula),
+            new Topology(List.of("n"), Map.of())));
   }
 
   private void runUntil(long epoch) {
