@@ -1,7 +1,7 @@
 package obligo.engine.settler;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import obligo.formats.ByteWriter;
+import obligo.formats.ByteReader;
 import java.util.function.LongConsumer;
 import obligo.model.Event;
 import obligo.state.Scratch;
@@ -105,7 +105,7 @@ final class SavedRows {
     }
     long count = 2L + event.words().length + event.texts().length;
     for (String text : event.texts()) {
-      byte[] bytes = text == null ? new byte[0] : text.getBytes(UTF_8);
+      byte[] bytes = text == null ? new byte[0] : bytesOf(text);
       out.accept(text == null ? -1 : bytes.length);
       for (int from = 0; from < bytes.length; from += Long.BYTES, count++) {
         long word = 0;
@@ -116,6 +116,13 @@ final class SavedRows {
       }
     }
     return count;
+  }
+
+  /** Not UTF-8, which would turn half a surrogate pair into another text. */
+  private static byte[] bytesOf(String text) {
+    var out = new ByteWriter();
+    out.writeText(text);
+    return out.toByteArray();
   }
 
   private static long pair(int first, int second) {
@@ -179,7 +186,7 @@ final class SavedRows {
       word = at % Long.BYTES == 0 ? words.get(start + at / Long.BYTES) : word;
       bytes[at] = (byte) word;
     }
-    return new String(bytes, UTF_8);
+    return new ByteReader(bytes).readText();
   }
 
   void release() {

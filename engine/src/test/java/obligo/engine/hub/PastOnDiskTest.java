@@ -30,7 +30,7 @@ class PastOnDiskTest {
   private static final int EPOCHS = 2_000;
   private static final long SHARE = 300_000;
   private static final String OF_KEYS = "once[0,250] release(id == h.id)";
-  private static final String OF_FIELDS = "once[0,250] release(id == h.id, note != \"né\")";
+  private static final String OF_FIELDS = "once[0,250] release(id == h.id, note != \"né\", note != \"?\")";
   private static final String OF_A_STATE = "once[0,250] held(id == h.id)";
 
   private final TraceJournal journal =
@@ -126,7 +126,9 @@ class PastOnDiskTest {
   }
 
   private static Event event(int type, long id) {
-    return new Event(type, new long[] {id}, new String[] {"né".repeat((int) Math.abs(id % 7))});
+    // UTF-8 has only a question mark for half a surrogate pair.
+    String note = id % 7 == 4 ? "\uD800" : "né".repeat((int) Math.abs(id % 7));
+    return new Event(type, new long[] {id}, new String[] {note});
   }
 
   private Lookup learn(String formula) {
