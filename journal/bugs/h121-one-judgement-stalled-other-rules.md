@@ -20,7 +20,7 @@ An unrelated rule fell over 300 epochs behind, and `status` named no rule, besid
 
 1. A summary slides with its window, and reads only the events that enter or leave it. The window's events are still in the heap, which is [H89](h89-one-instances-matches-have-no-bound.md).
 2. Stand-ins count as work, so the rule takes turns and `status` names it. If an instance's first judgement is that costly, first judgements take turns too.
-3. **Still open.** One judgement cannot be interrupted, and an instance with steps is not folded in the heap. No fix was built.
+3. An instance [keeps only the steps that are open](../folding-matches-as-they-come.md), and in the heap takes at most 16,384 at a time.
 
 On real processes, the unrelated rule was then at most 2 epochs behind in the first case, and 4 in the second. Without the turns of first judgements, it was up to 150 behind.
 
@@ -30,4 +30,8 @@ A `distinct`, `min` or `max` keeps a count of each value in its window. A slot w
 
 ## The tests
 
-`LongWindowsTest`, and the simulator's `CostlyInstancesTest`, whose `oneInstanceWithAStepForEachPaymentMakesNoOtherRuleLate` is expected to fail.
+`LongWindowsTest`, and the simulator's `CostlyInstancesTest` and `FoldedInstancesTest`.
+
+## Still open
+
+One judgement of a stored instance reads all its open steps, and cannot be interrupted. Each 10,000 of them stall the node for about 0.1 s at a time, and the store then rests as long. No test shows it.

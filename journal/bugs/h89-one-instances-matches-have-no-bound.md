@@ -1,7 +1,13 @@
 # H89: one instance's matches have no bound
 
-**Still open.** Under the new core, nothing bounds the matches of a single instance that has several steps or an aggregate, or that waits for a silent node, as in a long look-back at a busy key of a group. A way round: a larger heap, or a shorter window.
+Nothing bounded the matches of a single instance that had several steps or an aggregate, or that waited for a silent node. [Folding matches as they come](../folding-matches-as-they-come.md) mended those.
 
-[An owner's backlog in the new core](../an-owners-backlog.md#what-is-left) has the background.
+`FoldedInstancesTest`, `SlicedInstancesTest` and `OwnerLimitsTest.anInstanceWithManyStepsKeepsToItsHeap` test it.
 
-Three tests are expected to fail, with heaps of 1 MiB: `SlicedInstancesTest.norDoesItIfTheyAreSummed` and `.norWhileANodeIsSilent`, and `OwnerLimitsTest.anInstanceWithManyStepsKeepsToItsHeap`.
+## Still open
+
+- A stored instance is read into the heap with all its **open** steps, at about 1 kB each. They pile up while the node that they ask is silent, or if each stays open for long.
+- A `distinct` keeps each different value of its window.
+- A stored instance's look-back is first answered in one piece, with a match for each epoch, or for each event if it has steps.
+
+No test shows these. A way round: a larger heap, a shorter window, or a rule that each of those events triggers by itself.

@@ -14,12 +14,10 @@ A hub needs a grant for each epoch, and [longer grants were tried](u10-grants-th
 | --- | --- | --- |
 | [One member's matches](../mechanisms/new-core-keys-and-heaps.md) for a batch at a hub | `HubLimitsTest.aMembersMatches…` | 1.8 MB in a heap of 1 MiB, for 300,000 |
 | Those that wait there for an owner | `HubLimitsTest.soDoThoseForAnOwner…` | about 3 bytes more for each, past the heap's size |
-| A triggered instance with nested windows of hours, as on the old core | `WeighedMonitorsTest.soDoesAnInstanceWithNested…` | 1.3 MB for 12,000 matches, in a heap of 256 KiB |
 | Epochs of one instance each that wait for an absent node, if they come at 100 times the usual pace. The room counts less than they take | `WeighedMonitorsTest.epochsThatWait…` | 3.1 MB in a heap of 8 MiB, where the old core kept under 2.9. It was 6.1 MB when the test was ported, and no more after 60,000 epochs. At the usual pace, 0.5 MB |
 | The questions of every version | only that of [H63](h63-every-version-keeps-its-rules.md), which weighs all that a version keeps | |
-| An `on epoch` rule [keeps every match](../mechanisms/durable-path.md#limits) of its window in its hub's heap | `HubLimitsTest.soDoesTheWindow…` | 3.7 MB for 80,000 |
+| An `on epoch` rule [keeps](../mechanisms/durable-path.md#limits) a row for each epoch of its window in its hub's heap, and each value of a `distinct` or each event that a step binds | **none** | |
 | Beyond 4 MiB of checkpoint it holds back all journals | `HubLimitsTest.soDoesOneWhoseMatches…` | no trimming with 500,000 matches, unlike with 100 |
-| Each instance of a long count over a busy key [reads all its matches](../the-state-store-on-real-processes.md) | that of [H120](h120-one-answer-for-a-busy-past.md), for instances in the heap | |
 | The store is [read on the monitor's thread](../the-durable-path.md) | `StoreLimitsTest.norDoesAStore…` | 3,000 reads in a row. At 1 ms each, another rule is late |
 | Some instances that were old at format level 3 never reach the store | `StoreLimitsTest.anInstanceWithAStep…`, which writes that level's choice into a new store | trimming stops at the instance's epoch |
 | A rule that is costly at a hub [is not named](../new-core-layout.md) | `HubLimitsTest.aRuleThatIsCostly…` | over 5 s late, and no name |
@@ -39,11 +37,14 @@ A hub needs a grant for each epoch, and [longer grants were tried](u10-grants-th
 
 | what | test | what it saw |
 | --- | --- | --- |
-| One evaluation cannot be interrupted, and deeply nested operators at a large group [took 100 s](../outside-review.md) | that of [H121](h121-one-judgement-stalled-other-rules.md), for the first | twelve nested windows over 20 nodes took about 0.1 s. But `--mode faulty --seed 363764123175` takes 76 s of processor time on the default core, with no wrong verdict, and once ran out of time in a nested operator on full cores |
-| On the new core, other rules are late beside [a million deadlines](../the-figures-for-days.md) | `StoreLimitsTest.norDoManyDeadlines…` | late beside 30,000, if the log takes 0.1 ms for each |
+| One evaluation cannot be interrupted, and deeply nested operators at a large group [took 100 s](../outside-review.md) | **none** | twelve nested windows over 20 nodes took about 0.1 s. But `--mode faulty --seed 363764123175` takes 76 s of processor time on the default core, with no wrong verdict, and once ran out of time in a nested operator on full cores |
 | After a pause, one second has [2.3 times the usual bytes](../bytes-at-full-size.md) | `DelayAndTrafficTest.aNodeThatReturns…` | 2.2 times on the new core, and 3.0 on the default |
 | A reader's `find` takes a core at every node for up to 4 s | **none**: the simulator has no readers, and no threads that share a core | |
 | On the new core, triggers that differ only in general conditions [cost rules times events](../planner-triggers-and-keys.md) | **none** | |
+
+## Mended
+
+Nested long windows, the matches of a global sum, long counts over a busy key and very many deadlines in one epoch: see [Folding matches as they come](../folding-matches-as-they-come.md).
 
 ## What did not reproduce
 

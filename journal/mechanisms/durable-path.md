@@ -118,12 +118,12 @@ On 12 nodes, with all its rules and 300,000 holds, all 1,313,068 verdicts were r
 
 ## Limits
 
-- A rule of `on epoch` keeps each match of its window in its hub's heap, and goes through them in each epoch. If they do not fit in the checkpoint, it holds back the journals.
+- A rule of `on epoch` keeps a total for each epoch of its window in its hub's heap, or each match that a step binds. If they do not fit in the checkpoint, it holds back the journals.
 - With `journal: local`, all journals keep every epoch that an open instance reads.
 - Instances with large groups or steps that were already old at format level 3 stay in the heap, and hold back the journals, until they are decided.
 - With both keepers of a share away, its stored instances wait. So may new ones if a second member fails before the first has caught up.
 - A long look-back holds back the journals of all nodes for its whole length. A replica that starts reads all of its journal, and a new leader replays its states from there.
-- There are no running totals. A long count or sum reads every match in its window, so a key with thousands of them makes its rule slow.
+- A long count or sum [keeps running totals](../folding-matches-as-they-come.md), but its settler reads every match in its window for each batch.
 - A long look-back at a group can be read from the journal, and so can one that is asked together with a long look-back into a state.
 - Only lasting instances leave the pending set for [the log's shelf](verdict-records.md#the-shelf). Any other takes about 4 bytes in the heaps of its owner and of the log, and a new owner fetches all of those.
 - The monitor's own thread reads the store, about 1,024 rows for each task in a step. On a slow disk that does not fit in the page cache, that delays all the node's rules.

@@ -87,6 +87,7 @@ public final class NodeMonitor implements Monitor {
   private long plannedBefore = Epochs.FOREVER;
   private Schema schema;
   private List<Long> bookmark = List.of();
+  private boolean hasGivenWay;
   private long nowMs;
   private long readUntilWork;
   private long declaredAtMs = Long.MIN_VALUE;
@@ -224,11 +225,13 @@ public final class NodeMonitor implements Monitor {
   /** The settler goes first, since other nodes wait for it. Returns when work is next due. */
   private long work(EventOwner leased, DurablePath lasting) {
     failures.update(producer.newsStamp(), producer::logged);
-    boolean isLeft = lasting.searchHistory();
+    // Packets leave at the end of a step, so the store gives way, but never twice running.
+    hasGivenWay = !hasGivenWay && (settler.isBehind() || leased.hasPromptNews());
+    boolean isLeft = hasGivenWay || lasting.searchHistory();
     isLeft |= settler.step(context.limits().workAStep());
     fingerprints.setCrowd(settler.crowd());
     sessions.deliverToSelf();
-    long dueMs = lasting.step(nowMs);
+    long dueMs = hasGivenWay ? nowMs : lasting.step(nowMs);
     long started = producer.pending().firstIncomplete();
     long end =
         lasting.holdsUpABacklog()
@@ -242,11 +245,11 @@ public final class NodeMonitor implements Monitor {
     int ofTheOwner = settler.isBehind() ? Math.max(2, budget / OWNERS_PART) : budget;
     boolean isBehind = leased.step(end, ofTheOwner, nowMs);
     // What a new epoch asks leaves at the end of this step, so costly rules wait for the next.
-    if (isBehind || producer.pending().firstIncomplete() == started) {
+    if (isBehind || (!hasGivenWay && producer.pending().firstIncomplete() == started)) {
       leased.judgeDeferred();
     }
     failures.update(producer.newsStamp(), producer::logged);
-    if (failures.isHalfFull() && producer.hasNews()) {
+    if ((failures.isHalfFull() || lasting.waitsForTheLog()) && producer.hasNews()) {
       producer.requestPromptAck();
       records.noteNews(-1, nowMs);
     }

@@ -39,8 +39,8 @@ public enum Format {
    * a post the digests of its records' undeclared members, and a list of its late events. Version 9
    * adds the paths of those members, a source's exact writers and doubts, and repeats that count
    * beside a restatement. Version 10 adds a batch's bookmark, and whether a late event's time is
-   * exact. It adds to a position its writers' habits and tokens, and the machines' monotonic
-   * clocks.
+   * exact, and one match of a count may be the total of several epochs. It adds to a position its
+   * writers' habits and tokens, and the machines' monotonic clocks.
    */
   JOURNAL(Scope.STORED, 'J', 2, 10),
 

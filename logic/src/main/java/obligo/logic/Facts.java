@@ -5,8 +5,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import obligo.language.Value.Summary;
 import obligo.model.Epochs;
 import obligo.model.Event;
+import obligo.model.Field;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -156,6 +158,14 @@ public final class Facts {
   /** Forgets a slot's matches and gaps before an epoch, and sums up its state's changes there. */
   public void dropBefore(int slot, long epoch) {
     slot(slot).dropBefore(epoch);
+  }
+
+  /**
+   * Keeps only the summary of each epoch of a slot that all nodes have answered for. It is an error
+   * if anything else is read of its events.
+   */
+  public void addUp(int slot, Summary summary, Field field) {
+    slot(slot).replaceEvents(slot(slot).heardFromAll(), new EpochTotal(summary, field));
   }
 
   /** Whether any slot has a match or a change in this epoch. */

@@ -46,11 +46,13 @@ public final class FactsCodec {
     }
     long epoch = 0;
     for (Occurrence match : known.events(0, through)) {
-      out.writeZigzag(match.epoch() - epoch);
-      out.writeZigzag(match.node());
-      out.writeVarint(match.position());
-      fields.accept(Objects.requireNonNull(match.event()));
-      epoch = match.epoch();
+      for (int left = match.times(); left > 0; left--) {
+        out.writeZigzag(match.epoch() - epoch);
+        out.writeZigzag(match.node());
+        out.writeVarint(match.position());
+        fields.accept(Objects.requireNonNull(match.event()));
+        epoch = match.epoch();
+      }
     }
   }
 

@@ -12,8 +12,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param event null for a <b>stand-in</b>, which stands for all that an incomplete epoch may hide
  * @param position its index among its node's events of that epoch
+ * @param times more than one only for a part of a sum that 64 bits cannot hold
  */
-public record Occurrence(@Nullable Event event, int node, long epoch, int position) {
+public record Occurrence(@Nullable Event event, int node, long epoch, int position, int times) {
+  public Occurrence(@Nullable Event event, int node, long epoch, int position) {
+    this(event, node, epoch, position, 1);
+  }
+
   static Occurrence standIn(int node, long epoch) {
     return new Occurrence(null, node, epoch, -1);
   }

@@ -71,7 +71,8 @@ final class SlidingSummary {
     }
     switch (aggregate.summary()) {
       case SUM -> {
-        BigDecimal amount = field.number(event.words()[field.slot()]);
+        BigDecimal amount =
+            field.number(event.words()[field.slot()]).multiply(BigDecimal.valueOf(match.times()));
         sum = change > 0 ? sum.add(amount) : sum.subtract(amount);
       }
       case MIN, MAX -> count(words, event.words()[field.slot()], change);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import obligo.language.Truth;
 import obligo.language.Value.FieldSummary;
 import org.jspecify.annotations.Nullable;
@@ -193,6 +194,22 @@ final class SlotFacts {
 
   BigDecimal summarize(FieldSummary aggregate, long from, long to) {
     return summaries.computeIfAbsent(aggregate, SlidingSummary::new).over(from, to, this);
+  }
+
+  /** Puts other events in place of each epoch's own, through an epoch. */
+  void replaceEvents(long through, UnaryOperator<List<Occurrence>> ofAnEpoch) {
+    List<Occurrence> all = events(0, FOREVER);
+    rows = new Rows();
+    events = new ArrayList<>();
+    summaries.clear();
+    for (int first = 0, end; first < all.size(); first = end) {
+      long epoch = all.get(first).epoch();
+      for (end = first + 1; end < all.size() && all.get(end).epoch() == epoch; ) {
+        end++;
+      }
+      List<Occurrence> own = all.subList(first, end);
+      (epoch <= through && own.size() > 1 ? ofAnEpoch.apply(own) : own).forEach(this::keep);
+    }
   }
 
   private void keep(Occurrence event) {

@@ -111,6 +111,11 @@ public final class Filter {
     return simple.length == 0 && longLists.length == 0 && !hasGeneralTests;
   }
 
+  /** Each event before this epoch passes with both of these arguments, or with neither. */
+  public long alikeBefore(Values one, Values other) {
+    return parameters.alikeBefore(one, other);
+  }
+
   boolean passes(Event event, int node, long epoch, int position, Values arguments) {
     for (int at = 0; at < simple.length; at += WIDTH) {
       if (!holds(

@@ -11,6 +11,7 @@ import obligo.language.Value;
 import obligo.language.Variable;
 import obligo.logic.Mentions;
 import obligo.logic.Occurrence;
+import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.EventType;
 import obligo.model.Field;
@@ -58,6 +59,16 @@ public record Parameters(Projection fields, boolean positioned) {
     words[at + 1] = epoch;
     words[at + 2] = position;
     return new Values(words, values.texts());
+  }
+
+  /** The epoch before which no test can tell these two arguments apart. */
+  long alikeBefore(Values one, Values other) {
+    int at = fields.packed().wordCount();
+    if (!Arrays.equals(one.words(), 0, at, other.words(), 0, at)
+        || !Arrays.equals(one.texts(), other.texts())) {
+      return 0;
+    }
+    return positioned ? Math.min(one.words()[at + 1], other.words()[at + 1]) : Epochs.FOREVER;
   }
 
   /** As much of the trigger as the arguments tell. */

@@ -54,6 +54,7 @@ public final class Obligations {
   private boolean isPatient;
   private boolean isSpare;
   private boolean isDeclinable;
+  private boolean takesTotals;
 
   /** A mixed batch. Each of its rows must be {@linkplain #setPlace given a place}. */
   public Obligations() {
@@ -74,6 +75,7 @@ public final class Obligations {
     some.isOverdue = isOverdue;
     some.isPatient = isPatient;
     some.isDeclinable = isDeclinable;
+    some.takesTotals = takesTotals;
     some.reserve(rows.length);
     for (int row : rows) {
       int added =
@@ -233,6 +235,19 @@ public final class Obligations {
    */
   public boolean isPatient() {
     return isPatient;
+  }
+
+  public void setTakesTotals() {
+    takesTotals = true;
+  }
+
+  /**
+   * Whether only the count, sum or extreme of each row's whole window is read. After a row's first
+   * few matches, one may then stand for those of many epochs, and has the last of them. Only a node
+   * can be asked so, since a hub would widen the windows.
+   */
+  public boolean takesTotals() {
+    return takesTotals;
   }
 
   public void setDeclinable() {

@@ -23,6 +23,10 @@ public final class FailureWindow {
     this.size = size;
   }
 
+  public long size() {
+    return size;
+  }
+
   /** Counts a failure, and returns how many halves of the window are full. */
   public long add() {
     failures++;

@@ -185,6 +185,10 @@ public final class EventOwner {
     workDone += paths.judgeDeferred();
   }
 
+  public boolean hasPromptNews() {
+    return paths.hasNews();
+  }
+
   public boolean hasDeferred() {
     return paths.hasDeferred();
   }

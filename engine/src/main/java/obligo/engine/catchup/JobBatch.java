@@ -84,7 +84,7 @@ final class JobBatch implements Peers.Listener {
   }
 
   boolean hasTotals(int row) {
-    return withTotals.get(row);
+    return withTotals.get(row) || asked.obligations().takesTotals();
   }
 
   void send(Peers peers) {

@@ -198,7 +198,7 @@ final class JobLookups {
     lookup.key(trigger, owner.key());
     owner.key().finish();
     Values arguments = lookup.arguments(trigger, owner.node(), rows.anchor[row], rows.index[row]);
-    JobBatch batch = routes.batchFor(lookup.place(), trigger, owner.key());
+    JobBatch batch = routes.batchFor(rows.rule[row], lookup, trigger, owner.key());
     own.set(reading, batch, batch.add(row, lookup, owner.key(), arguments, from, to));
   }
 

@@ -7,8 +7,11 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import obligo.engine.owner.RunningTotals;
 import obligo.language.Place;
 import obligo.model.Event;
+import obligo.planner.Lookup;
+import obligo.planner.RulePlan;
 import obligo.protocol.KeyDigest;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,7 @@ final class Routes {
   private final Job job;
   private final OwnerContext owner;
   private final Int2ObjectMap<JobBatch> toNodes = new Int2ObjectLinkedOpenHashMap<>();
+  private final Int2ObjectMap<JobBatch> forTotals = new Int2ObjectLinkedOpenHashMap<>(0);
   private final Map<Place.Named, @Nullable JobBatch[]> toHubs = new LinkedHashMap<>();
 
   private final boolean isPatient;
@@ -41,12 +45,17 @@ final class Routes {
     return patientByRule.computeIfAbsent(rule, _ -> new Routes(job, owner, true));
   }
 
-  JobBatch batchFor(Place place, Event trigger, KeyDigest key) {
-    return switch (place) {
-      case Place.Here _ -> toNode(owner.node());
-      case Place.Addressed(var field) -> toNode((int) trigger.words()[field.slot()]);
+  JobBatch batchFor(RulePlan rule, Lookup lookup, Event trigger, KeyDigest key) {
+    // A late event cannot be taken out of a total.
+    boolean takesTotals =
+        isPatient && !owner.pending().doubts().hasAny() && RunningTotals.suitASettler(rule, lookup);
+    return switch (lookup.place()) {
+      case Place.Here _ -> toNode(owner.node(), takesTotals);
+      case Place.Addressed(var field) -> toNode((int) trigger.words()[field.slot()], takesTotals);
       case Place.Named named ->
-          named.members().size() == 1 ? toNode(named.members().getFirst()) : toGroup(named, key);
+          named.members().size() == 1
+              ? toNode(named.members().getFirst(), takesTotals)
+              : toGroup(named, key);
       case Place.OfBound _ -> throw new IllegalArgumentException("A later step has no place yet");
     };
   }
@@ -54,6 +63,7 @@ final class Routes {
   void send() {
     patientByRule.values().forEach(Routes::send);
     toNodes.values().forEach(this::send);
+    forTotals.values().forEach(this::send);
     toHubs.values().stream().flatMap(Stream::of).filter(Objects::nonNull).forEach(this::send);
   }
 
@@ -67,8 +77,14 @@ final class Routes {
     batch.send(owner.peers());
   }
 
-  private JobBatch toNode(int node) {
-    return toNodes.computeIfAbsent(node, _ -> new JobBatch(job, node, new int[] {node}, isPatient));
+  private JobBatch toNode(int node, boolean takesTotals) {
+    JobBatch batch =
+        (takesTotals ? forTotals : toNodes)
+            .computeIfAbsent(node, _ -> new JobBatch(job, node, new int[] {node}, isPatient));
+    if (takesTotals) {
+      batch.asked.obligations().setTakesTotals();
+    }
+    return batch;
   }
 
   /** All owners ask the same hub about a key, so that it can ask the members once. */

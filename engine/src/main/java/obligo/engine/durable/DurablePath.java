@@ -52,6 +52,9 @@ public final class DurablePath implements Handover {
 
   private static final int LEAST_ROWS_OF_A_STEP = 32;
 
+  /** A judgement is long if it reads more rows than so many steps should. */
+  private static final int LONG_STEPS = 4;
+
   private static final int MOST_EPOCHS_BETWEEN_COMMITS = 10;
 
   /** New obligations wait for commits, so long epochs must not make those rare. */
@@ -99,6 +102,7 @@ public final class DurablePath implements Handover {
   private final Recopier recopier;
   private final Audit audit;
   private final DurableOwner owner;
+  private final OwnerPacing pacing;
 
   private final EventHistory history;
   private final DurableSettler settler;
@@ -145,6 +149,7 @@ public final class DurablePath implements Handover {
     sources = new AskedSources(context, instances, order);
     order.follow(sources);
     owner = new DurableOwner(context, producer, instances, sources, order, failures);
+    pacing = new OwnerPacing(producer, failures);
     copier = new Copier(context, pending, intake, owner);
     recopier = new Recopier(context, producer, owner, copier.next());
     audit = new Audit(context, producer, intake, owner);
@@ -250,6 +255,11 @@ public final class DurablePath implements Handover {
     return isCopyingLeft && hasManyToCopy();
   }
 
+  /** Whether it judges nothing until the log has taken its failures. */
+  public boolean waitsForTheLog() {
+    return pacing.waitsForTheLog();
+  }
+
   /** Also before the copying has begun. */
   public boolean hasManyToCopy() {
     long age = context.durability().ageEpochs();
@@ -273,19 +283,25 @@ public final class DurablePath implements Handover {
     boolean isLeft = false;
     intake.noteDeclared(pending.firstUndeclared(), nowMs);
     long oldEnough = endOfTheOld();
+    boolean mayJudge = pacing.mayJudge(nowMs);
     boolean mayDecide = !producer.congested() && !failures.isFull();
     if (mayDecide && !audit.isOver()) {
       int work = audit.step(rowsAStep);
       isLeft = work > 0 || audit.isOver();
       workDone += work;
     } else if (mayDecide && tables.hasRoom()) {
-      int work = owner.step(rowsAStep);
+      int work = 0;
+      if (mayJudge) {
+        work = owner.step(rowsAStep);
+        pacing.noteJudged(
+            owner.failures(), owner.takeLongestJudgement() > LONG_STEPS * rowsAStep, nowMs);
+      }
       work += recopier.step(rowsAStep);
       work += copier.copyUpTo(Math.min(oldEnough, recopier.next()), rowsAStep);
       order.noteCopied(copier.next());
       work += owner.isConsistent() ? sources.askUpTo(endOfSaved, rowsAStep) : 0;
       work += sources.release(rowsAStep);
-      isLeft |= work >= rowsAStep || owner.hasNews();
+      isLeft |= work >= rowsAStep || (mayJudge && owner.hasNews());
       workDone += work;
     } else if (!owner.isConsistent() && !failures.isFull()) {
       workDone += owner.applyArriving(rowsAStep); // Only a cut can make room.
@@ -293,7 +309,8 @@ public final class DurablePath implements Handover {
     }
     owner.askAboutWhatIsNew();
     isCopyingLeft = copier.next() < oldEnough && !copier.isWaiting() && !sources.all().isEmpty();
-    long dueMs = Math.min(settleAtMs, Math.min(commit(), handOver()));
+    long dueMs =
+        Math.min(Math.min(settleAtMs, pacing.dueMs(nowMs)), Math.min(commit(), handOver()));
     ShelvedSet shelved = producer.shelved();
     shelved.shelveBefore(
         Math.min(

@@ -143,6 +143,7 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
       ask(asker);
     }
     readers.forEach(SlotReader::tellCoverage);
+    readers.forEach(SlotReader::addUpIfLarge);
     settled =
         Math.max(
             settled,

@@ -3,16 +3,20 @@ package obligo.engine.global;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.List;
+import obligo.language.Value.Summary;
 import obligo.logic.Facts;
 import obligo.model.Epochs;
 import obligo.planner.Lookup;
 import obligo.planner.Query;
+import obligo.planner.Report;
 import obligo.protocol.Coverage;
 import obligo.protocol.Gap;
 import obligo.protocol.Matches;
 
 /** Puts the answers to one obligation into one slot of a rule's facts. */
 final class SlotReader {
+  private static final int FEW_MATCHES = 1024;
+
   private final GlobalRule rule;
   private final Lookup lookup;
   private final KeptPast.Slot name;
@@ -21,6 +25,7 @@ final class SlotReader {
   private final long to;
   private final Int2IntMap stateAtNode = new Int2IntOpenHashMap(2);
   private final Runnable leave;
+  private int sizeAfterAddingUp;
 
   SlotReader(
       GlobalRule rule,
@@ -83,6 +88,17 @@ final class SlotReader {
       if (Math.max(from - 1, late.through()) < through) {
         rule.facts.late(lookup.slot(), late.node(), Math.max(from - 1, late.through()));
       }
+    }
+  }
+
+  /** Keeps a total of each epoch in place of its matches, if they are many and it will do. */
+  void addUpIfLarge() {
+    if (lookup.query() instanceof Query.Events events
+        && events.reported() instanceof Report(var projection, Summary summary)
+        && summary != null
+        && rule.facts.size(lookup.slot()) >= Math.max(FEW_MATCHES, 2 * sizeAfterAddingUp)) {
+      rule.facts.addUp(lookup.slot(), summary, projection.fields().getFirst());
+      sizeAfterAddingUp = rule.facts.size(lookup.slot());
     }
   }
 

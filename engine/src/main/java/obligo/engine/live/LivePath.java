@@ -146,6 +146,11 @@ public final class LivePath {
     while (work < budget && !withNews.isEmpty()) {
       Slab slab = withNews.remove();
       work += judge.judgeSome(slab, budget - work);
+      if (slab.takeFlood()) {
+        openIn(slab)
+            .filter(slab::awaitsABusyPast)
+            .forEach(each -> slab.handOn(each, InstanceState.IN_A_JOB, catchUp::takeDeclined));
+      }
       if (slab.hasNews()) {
         withNews.add(slab);
       }

@@ -21,6 +21,7 @@ import obligo.engine.shapes.Outlooks;
 import obligo.engine.shapes.Shapes;
 import obligo.model.Event;
 import obligo.model.Verdict;
+import obligo.planner.RulePlan;
 import obligo.verdicts.pending.Entries;
 import obligo.verdicts.pending.EpochInstances;
 import obligo.verdicts.pending.PendingInstances;
@@ -69,6 +70,7 @@ final class Slab implements InstanceHolder {
   private static final int LINK_WIDTH = 6;
 
   private static final int USUAL_BATCHES = 32;
+  private static final int TIMES_OF_A_FLOOD = 4;
 
   /** No more for each instance are worth adding up. */
   private static final int USUAL_MATCHES = 2 * RunningTotals.KEPT_APART;
@@ -113,6 +115,7 @@ final class Slab implements InstanceHolder {
   private int batchCount;
   private int open;
   private int woken;
+  private int timesAddedUp;
   private long lastTriggerBytes;
 
   /** The bytes of its triggers, counting each once, and once for each of its instances. */
@@ -179,7 +182,30 @@ final class Slab implements InstanceHolder {
   void addUpIfDense(int fewMatches) {
     if (kept.areWorthAddingUp(fewMatches + USUAL_MATCHES * size)) {
       kept.addUp(Stream.of(batches).filter(Objects::nonNull).toList(), this::totalsOf);
+      timesAddedUp++;
     }
+  }
+
+  /** True once each time that it has had to add up its matches several times more. */
+  boolean takeFlood() {
+    boolean isFlooded = timesAddedUp >= TIMES_OF_A_FLOOD;
+    timesAddedUp = isFlooded ? 0 : timesAddedUp;
+    return isFlooded;
+  }
+
+  /** Whether an instance has much of a busy past yet to hear, which its settler could add up. */
+  boolean awaitsABusyPast(int instance) {
+    RulePlan rule = shapes.plan.rule(rule(instance));
+    for (int link = firstLink(instance); link < endOfLinks(instance); link++) {
+      SlabBatch batch = batchOf(link);
+      if (batch != null
+          && batch.through() < epochOf(instance) - RunningTotals.LONG_PAST
+          && batch.matchesOf(obligationOf(link)) > RunningTotals.KEPT_APART
+          && RunningTotals.suitASettler(rule, rule.lookups().get(link - firstLink(instance)))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private @Nullable RunningTotals totalsOf(SlabBatch batch, int row) {

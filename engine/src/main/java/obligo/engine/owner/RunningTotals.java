@@ -8,10 +8,13 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import obligo.language.Place;
 import obligo.language.Value.Summary;
 import obligo.logic.Formula;
 import obligo.logic.SlotUse;
 import obligo.model.Epochs;
+import obligo.planner.Lookup;
+import obligo.planner.Need;
 import obligo.planner.Query;
 import obligo.planner.RulePlan;
 import obligo.planner.Values;
@@ -27,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class RunningTotals {
   /** A reason names the first matches of each node, so so many stay apart. */
   public static final int KEPT_APART = 8;
+
+  /** A shorter past has few matches, even for the busiest key. */
+  public static final int LONG_PAST = 1024;
 
   private static final int SHORT_SLIDE = 64;
 
@@ -85,6 +91,23 @@ public final class RunningTotals {
             .allMatch(use -> use.slide() <= Math.max(SHORT_SLIDE, (use.last() - use.first()) / 4))
         ? of(rule.lookups().get(slot).query(), uses)
         : null;
+  }
+
+  /**
+   * Whether a lookup reads one total of a long past at one node, which could add that up itself.
+   * See {@link obligo.protocol.Obligations#takesTotals}.
+   */
+  public static boolean suitASettler(RulePlan rule, Lookup lookup) {
+    if (lookup.first() > -LONG_PAST
+        || lookup.need().compareTo(Need.COUNTS) < 0
+        || (lookup.place() instanceof Place.Named group && group.members().size() > 1)) {
+      return false;
+    }
+    RunningTotals totals = of(rule, lookup.slot(), 0);
+    long end = lookup.last() + 1;
+    return totals != null
+        && !totals.countsValues()
+        && totals.edges.equals(Map.of(lookup.first(), lookup.first(), end, end));
   }
 
   /** Those that serve all of these readers. Null if one has none, or if there is no reader. */
@@ -149,11 +172,11 @@ public final class RunningTotals {
     }
     Values key = countsValues() ? all.report(row) : Values.NONE;
     Integer into = total.rows.get(key);
-    if (into == null || !merge(all, row, fewer, into)) {
+    if (into == null
+        || !merge(query, fewer, into, all.epoch(row), all.value(row), all.report(row))) {
       total.rows.put(key, fewer.size());
       return false;
     }
-    fewer.replaceEpoch(into, all.epoch(row));
     return true;
   }
 
@@ -161,15 +184,19 @@ public final class RunningTotals {
     return query.reported() != null && query.reported().summary() == Summary.DISTINCT;
   }
 
-  private boolean merge(Matches all, int row, Matches fewer, int into) {
-    if (!query.reportsEvents()) {
-      fewer.replaceValue(into, fewer.value(into) + all.value(row));
-      return true;
+  /** Adds a match to a row of the same or an earlier epoch. False if both are needed. */
+  public static boolean merge(
+      Query.Events query, Matches totals, int row, long epoch, long value, Values report) {
+    if (query.reportsEvents()) {
+      Values merged = query.merge(totals.report(row), report);
+      if (merged == null) {
+        return false;
+      }
+      totals.replaceReport(row, merged);
+    } else {
+      totals.replaceValue(row, totals.value(row) + value);
     }
-    Values merged = query.merge(fewer.report(into), all.report(row));
-    if (merged != null) {
-      fewer.replaceReport(into, merged);
-    }
-    return merged != null;
+    totals.replaceEpoch(row, epoch);
+    return true;
   }
 }

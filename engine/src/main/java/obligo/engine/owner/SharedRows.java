@@ -91,8 +91,8 @@ public final class SharedRows {
   }
 
   private static boolean canServe(Obligations batch, int row, long from, long to) {
-    if (batch.needsAny(row)) {
-      // Its one match might lie in only one of two windows.
+    if (batch.needsAny(row) || batch.takesTotals()) {
+      // Its one match, or a part of its total, might lie in only one of two windows.
       return batch.from(row) == from && batch.to(row) == to;
     }
     long united = Math.max(to, batch.to(row)) - Math.min(from, batch.from(row));

@@ -49,6 +49,11 @@ final class Allowances {
     return own - spent.get(query.name().low());
   }
 
+  /** To begin so many tests would only use up the allowance, for a few of their obligations. */
+  boolean isFarBeyond(long testsOfAKey) {
+    return testsOfAKey > 2 * allowance;
+  }
+
   boolean areFree(int testsOfASearch) {
     return testsOfASearch <= least / FREE_PART;
   }

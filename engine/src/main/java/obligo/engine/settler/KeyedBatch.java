@@ -344,6 +344,7 @@ final class KeyedBatch extends OpenBatch {
     int index = segment.index(group);
     int row = first;
     int wanted = 0;
+    boolean isHopeless = isFarTooCostly(first, segment.count(group), epoch);
     do {
       if (indexOf(row) == index && rows.from(row) <= epoch && epoch <= rows.to(row)) {
         if (!mayGoOn(mostMatches)) {
@@ -351,8 +352,15 @@ final class KeyedBatch extends OpenBatch {
           return true;
         } else if ((traits[row] & READS_EVENTS) == 0) {
           count(row, epoch, segment.count(group), witness);
-        } else {
+        } else if (mayTest(row, segment.count(group), isHopeless)) {
           test(row, segment, group, witness);
+        } else if (rows.isDeclinable()) {
+          add(row, epoch, Matches.DECLINED, Values.NONE, witness);
+        } else {
+          becomePatient();
+          testsLeft = 0;
+          breakOff(segment).meetings.enqueue((long) row << Integer.SIZE | group);
+          return true;
         }
       }
       wanted |= traits[row];
@@ -360,18 +368,42 @@ final class KeyedBatch extends OpenBatch {
     return wanted >= IS_OF_A_STATE;
   }
 
+  /** Whether a crowded bundle would use up an allowance on a small part of its rows. */
+  private boolean isFarTooCostly(int first, int events, long epoch) {
+    int crowded = first + UNCROWDED_ROWS;
+    if (isPatient() || crowded >= traits.length || (traits[crowded] & IS_CROWDED) == 0) {
+      return false;
+    }
+    long tests = 0;
+    int row = first;
+    do {
+      boolean reads = rows.from(row) <= epoch && epoch <= rows.to(row);
+      tests += reads && (traits[row] & READS_EVENTS) != 0 ? events : 0;
+    } while (!endsBundle(row++));
+    return searcher.allowances.isFarBeyond(tests);
+  }
+
+  /** Only a row's own arguments can make a key cost its rows times its events. */
+  private boolean isCharged(int row, int events) {
+    return !isPatient()
+        && (rows.isDeclinable() || !rows.arguments(row).isEmpty())
+        && ((traits[row] & IS_CROWDED) != 0 || !searcher.allowances.areFree(events));
+  }
+
+  private boolean mayTest(int row, int events, boolean isHopeless) {
+    if (!isCharged(row, events)) {
+      return true;
+    } else if (isHopeless && !rows.arguments(row).isEmpty()) {
+      return false;
+    }
+    Query query = requireNonNull(searcher.queryOf(rows.questionOf(row)));
+    return events <= searcher.allowances.left(query);
+  }
+
   /** Finds as many of a group's events that pass a row's filter as the row needs to know of. */
   private void test(int row, Segment segment, int group, long witness) {
     var query = (Query.Events) requireNonNull(searcher.queryOf(rows.questionOf(row)));
     long epoch = segment.epoch(group);
-    Allowances allowances = searcher.allowances;
-    boolean isCharged =
-        rows.isDeclinable()
-            && ((traits[row] & IS_CROWDED) != 0 || !allowances.areFree(segment.count(group)));
-    if (isCharged && segment.count(group) > allowances.left(query)) {
-      add(row, epoch, Matches.DECLINED, Values.NONE, witness);
-      return;
-    }
     Values arguments = rows.arguments(row);
     int count = 0;
     int tests = 0;
@@ -392,7 +424,7 @@ final class KeyedBatch extends OpenBatch {
       count(row, epoch, count, witness);
     }
     testsLeft -= tests;
-    allowances.charge(query, tests, isCharged);
+    searcher.allowances.charge(query, tests, isCharged(row, segment.count(group)));
   }
 
   /** So a sum costs a row for each epoch, however hot its key is. */

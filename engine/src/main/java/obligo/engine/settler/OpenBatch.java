@@ -58,6 +58,7 @@ abstract sealed class OpenBatch permits KeyedBatch, EventFeed, StateFeed {
 
   private boolean isFollowing;
   private long duesPassed;
+  private boolean isCostly;
   private boolean ended;
 
   OpenBatch(Request request) {
@@ -142,7 +143,12 @@ abstract sealed class OpenBatch permits KeyedBatch, EventFeed, StateFeed {
   }
 
   final boolean isPatient() {
-    return rows.isPatient();
+    return rows.isPatient() || isCostly;
+  }
+
+  /** For one that costs too much, and whose asker can take no declined row. */
+  final void becomePatient() {
+    isCostly = true;
   }
 
   /** Whether its last answer has been sent, or no more are wanted. */

@@ -1,8 +1,8 @@
 package obligo.engine.settler;
 
-import obligo.formats.ByteWriter;
-import obligo.formats.ByteReader;
 import java.util.function.LongConsumer;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
 import obligo.model.Event;
 import obligo.state.Scratch;
 import org.jspecify.annotations.Nullable;

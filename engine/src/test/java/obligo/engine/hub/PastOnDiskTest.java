@@ -30,7 +30,8 @@ class PastOnDiskTest {
   private static final int EPOCHS = 2_000;
   private static final long SHARE = 300_000;
   private static final String OF_KEYS = "once[0,250] release(id == h.id)";
-  private static final String OF_FIELDS = "once[0,250] release(id == h.id, note != \"né\", note != \"?\")";
+  private static final String OF_FIELDS =
+      "once[0,250] release(id == h.id, note != \"né\", note != \"?\")";
   private static final String OF_A_STATE = "once[0,250] held(id == h.id)";
 
   private final TraceJournal journal =

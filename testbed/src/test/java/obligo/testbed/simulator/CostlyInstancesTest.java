@@ -3,12 +3,16 @@ package obligo.testbed.simulator;
 import static obligo.testbed.simulator.StoringCluster.A;
 import static obligo.testbed.simulator.StoringCluster.AUTH;
 import static obligo.testbed.simulator.StoringCluster.B;
+import static obligo.testbed.simulator.StoringCluster.C;
 import static obligo.testbed.simulator.StoringCluster.CAPTURE;
 import static obligo.testbed.simulator.StoringCluster.LEG;
 import static obligo.testbed.simulator.StoringCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
+import java.util.stream.IntStream;
 import obligo.backtest.Capacity;
+import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
@@ -56,6 +60,36 @@ class CostlyInstancesTest {
       assertThat(run.verdicts.size())
           .as("verdicts of the cheap rule")
           .isGreaterThanOrEqualTo(epoch - 3);
+    }
+  }
+
+  /** A stored instance's obligations cannot be declined, and c has half a core. */
+  @Test
+  void norDoStoredInstancesThatAskAboutTheRecentPastOfAHotKey() {
+    var run =
+        new StoringCluster(
+            CHEAP
+                + """
+                rule hot on h: auth at a expect some[0,100] l: leg(id == h.id) at b
+                  then once[0,20] capture(id == l.ref, ref > h.ref) at c
+                """) {
+          @Override
+          public Capacity capacityOf(Address seat) {
+            return seat.participant() == C ? Capacity.ONE_CORE.withCores(0.5) : Capacity.UNLIMITED;
+          }
+        };
+    int instances = 2_000;
+    run.seal(A, events(AUTH, 0, instances));
+    run.idle(30);
+    run.seal(C, Collections.nCopies(8_000, new Event(CAPTURE, new long[] {-1, 0}, Event.NO_TEXTS)));
+    run.seal(
+        B,
+        IntStream.range(0, instances)
+            .mapToObj(id -> new Event(LEG, new long[] {id, -1}, Event.NO_TEXTS))
+            .toList());
+    for (int epoch = 0; epoch < 30; epoch++) {
+      run.seal(A, events(LEG, 0, 1));
+      assertThat(run.verdicts.size()).as("verdicts of the cheap rule").isGreaterThan(epoch - 4);
     }
   }
 

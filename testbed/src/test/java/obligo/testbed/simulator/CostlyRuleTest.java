@@ -107,7 +107,7 @@ class CostlyRuleTest {
       cluster.save(0, epochOf(requests, new Event(2, new long[] {now}, Event.NO_TEXTS)));
       // Only the settler's silence can decide a canary of an odd epoch.
       long pong = now % 2 == 0 ? now : -1;
-      cluster.save(1, epochOf(hot(1, 400, 7, 0), new Event(3, new long[] {pong}, Event.NO_TEXTS)));
+      cluster.save(1, epochOf(hot(1, 600, 7, 0), new Event(3, new long[] {pong}, Event.NO_TEXTS)));
       cluster.runFor(100);
     }
     assertThatOnlyTheHotRuleIsLateAndThenCatchesUp(cluster);

@@ -127,6 +127,36 @@ class FoldedInstancesTest {
     }
   }
 
+  /**
+   * One key has a capture in each of 20,000 epochs, whose ref is the epoch's last digit. Each of
+   * 200 instances has the total that it should find as its own ref.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"sum[-30000,0](ref of", "count[-30000,0]("})
+  void hundredsOfTotalsOfOneKeysPastCostAboutOneReadingOfIt(String total) {
+    var run = storingAt(300, total + " capture(id == 1, ref <= h.id, before h) at b) == h.ref");
+    int epochs = 20_000;
+    for (run.epoch = 0; run.epoch < epochs; run.epoch++) {
+      run.cluster.save(B, captureIn(run.epoch));
+      run.cluster.save(A, Batch.sealed(run.epoch, List.of()));
+      run.cluster.save(C, Batch.sealed(run.epoch, List.of()));
+    }
+    run.idle(30);
+    long before = run.cluster.leader(A).orElseThrow().monitor().workDone();
+    List<Event> triggers = new ArrayList<>();
+    for (int i = 0; i < 200; i++) {
+      long digit = i / 20;
+      long ofTen = total.startsWith("sum") ? digit * (digit + 1) / 2 : digit + 1;
+      triggers.add(new Event(AUTH, new long[] {digit, ofTen * epochs / 10}, Event.NO_TEXTS));
+    }
+    run.seal(A, triggers);
+    run.idle(10);
+
+    assertThat(run.verdicts).hasSize(200).containsOnly(Verdict.MET);
+    assertThat(run.cluster.leader(A).orElseThrow().monitor().workDone() - before)
+        .isLessThan(epochs);
+  }
+
   private static Batch captureIn(long epoch) {
     return Batch.sealed(
         epoch, List.of(new Event(CAPTURE, new long[] {1, epoch % 10}, Event.NO_TEXTS)));

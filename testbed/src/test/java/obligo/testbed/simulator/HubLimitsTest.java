@@ -66,7 +66,6 @@ class HubLimitsTest {
   }
 
   @Test
-  @KnownBug(value = "no bound", fails = "the hub's bytes")
   void soDoesTheWindowOfAGlobalSum() {
     var cluster =
         new SmallCluster(
@@ -80,6 +79,38 @@ class HubLimitsTest {
 
     assertThat(cluster.verdictsOf("r")).hasSizeGreaterThan(190).containsOnly(Verdict.MET);
     assertThat(hubBytes(cluster)).as("the hub's bytes").isLessThan(HEAP);
+  }
+
+  /** Each epoch's amounts at b add up to far more than 64 bits hold, and those at c cancel them. */
+  @Test
+  void theTotalsOfAGlobalSumAreExact() {
+    var cluster =
+        new SmallCluster(
+            NODES,
+            """
+            rule sum on epoch expect sum[-50,0](n of ack at b) + sum[-50,0](n of ack at c) == 0
+            rule least on epoch expect min[-600,0](n of ack at others) + max[-600,0](n of ack(k >= 0) at others) == 0
+            """,
+            Budget.DEFAULT);
+    var random = new SplittableRandom(1);
+    for (int epoch = 0; epoch < 700; epoch++) {
+      List<Event> atB = amounts(random, 100, 1);
+      cluster.seal(B, atB);
+      cluster.seal(
+          C,
+          atB.stream()
+              .map(each -> new Event(ACK, new long[] {0, -each.words()[1]}, Event.NO_TEXTS))
+              .toList());
+      cluster.seal(A, List.of());
+      cluster.virtual.runFor(10);
+      if (epoch == 650) {
+        cluster.restartAll();
+      }
+    }
+    cluster.idle(20);
+
+    assertThat(cluster.verdictsOf("sum")).hasSize(700).containsOnly(Verdict.MET);
+    assertThat(cluster.verdictsOf("least")).hasSize(700).containsOnly(Verdict.MET);
   }
 
   @Test

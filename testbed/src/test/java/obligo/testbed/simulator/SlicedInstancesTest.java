@@ -96,6 +96,25 @@ class SlicedInstancesTest {
     }
   }
 
+  @Test
+  void norDoesItLookEverFurtherAheadWhileItCountsNodesAndOneIsSilent() {
+    SmallCluster cluster =
+        afterADensePast(
+            "rule all on r: req at n0 expect historically[1,5000] nodes(ack(k == r.k) at others) >= 10");
+    long before = Scales.bytesReachedFrom(cluster.monitor(ASKER));
+    cluster.virtual.leader(OTHERS).orElseThrow().stop();
+    cluster.seal(ASKER, events(REQ, 1, _ -> 1));
+    for (int epoch = 0; epoch < 150; epoch++) {
+      sealAll(cluster);
+      cluster.tick();
+      assertThat(Scales.bytesReachedFrom(cluster.monitor(ASKER)) - before).isLessThan(HEAP_BYTES);
+    }
+    cluster.failOver(OTHERS, Budget.forHeap(HEAP_BYTES));
+    cluster.idle(200);
+
+    assertThat(cluster.verdictsOf("all")).containsExactly(Verdict.MET);
+  }
+
   /** One of the 60,000 acks is in an epoch that is a gap, which may hide more. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -54,7 +54,6 @@ class StoreLimitsTest {
   }
 
   @Test
-  @KnownBug(value = "pacing", fails = "verdicts of the cheap rule")
   void norDoManyDeadlinesInOneEpoch() {
     var run =
         new StoringCluster(

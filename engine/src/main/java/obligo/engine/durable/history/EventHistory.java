@@ -12,6 +12,7 @@ import java.util.Map;
 import obligo.engine.durable.rows.DurableContext;
 import obligo.engine.durable.rows.GapRanges;
 import obligo.engine.durable.rows.SharedValues;
+import obligo.engine.owner.RunningTotals;
 import obligo.engine.settler.Settler;
 import obligo.model.Epochs;
 import obligo.model.Event;
@@ -151,6 +152,9 @@ public final class EventHistory implements Answerer {
     /** Each is in the heap once, however many rows find it. */
     private final Map<Values, Values> largeReports = new HashMap<>();
 
+    /** Present if the batch takes totals. Those are so few that all is one stretch. */
+    private final @Nullable KeyTotals totals;
+
     private int row;
     private boolean isSilenceDue;
 
@@ -163,10 +167,24 @@ public final class EventHistory implements Answerer {
       this.through = through;
       endOfStretch = through;
       this.reply = reply;
+      totals =
+          batch.takesTotals()
+              ? new KeyTotals(
+                  batch,
+                  context.node(),
+                  table,
+                  filer,
+                  question -> requireNonNull(queryOf(batch, question)),
+                  answeredThrough + 1,
+                  through)
+              : null;
     }
 
     /** Returns true once the settler has the batch. */
     boolean advance(long enoughWork) {
+      if (totals != null && !addUp(totals, enoughWork)) {
+        return false;
+      }
       for (; row < batch.size() && workDone < enoughWork; row++) {
         long from = Math.max(batch.from(row), answeredThrough + 1);
         long to = Math.min(batch.to(row), endOfStretch);
@@ -175,7 +193,7 @@ public final class EventHistory implements Answerer {
           isSilenceDue |= !batch.isDueAtEnd(row) || batch.to(row) <= endOfStretch;
           searchedFrom.merge(batch.question(row), from, Math::min);
           int cost =
-              satisfied.get(row)
+              satisfied.get(row) || totals != null
                   ? 0
                   : table.find(
                       query.index(),
@@ -191,7 +209,7 @@ public final class EventHistory implements Answerer {
         if (mustShorten()) {
           beginStretch(Math.ceilDiv(span(), 4));
           return false;
-        } else if (matches.size() >= MOST_MATCHES) {
+        } else if (totals == null && matches.size() >= MOST_MATCHES) {
           // One epoch has them all, so they go ahead.
           send(Coverage.of(answeredThrough), List.of());
           hasSentAhead = true;
@@ -220,6 +238,21 @@ public final class EventHistory implements Answerer {
       return true;
     }
 
+    /** Returns true once the matches have all its totals. */
+    private boolean addUp(KeyTotals all, long enoughWork) {
+      if (!all.isOver()) {
+        workDone += all.advance(enoughWork - workDone);
+        if (all.isOver() || all.size() >= MOST_MATCHES) {
+          matches = all.take();
+        }
+        if (!all.isOver() && matches.size() > 0) {
+          send(Coverage.of(answeredThrough), List.of());
+          hasSentAhead = true;
+        }
+      }
+      return all.isOver();
+    }
+
     private void send(Coverage coverage, List<Gap> gaps) {
       for (int at = 0; at < matches.size(); at++) {
         satisfied.set(matches.obligation(at), batch.needsAny(matches.obligation(at)));
@@ -237,7 +270,7 @@ public final class EventHistory implements Answerer {
     }
 
     private boolean mustShorten() {
-      return matches.size() >= MOST_MATCHES && span() > 1;
+      return totals == null && matches.size() >= MOST_MATCHES && span() > 1;
     }
 
     private void beginStretch(long epochs) {
@@ -267,16 +300,9 @@ public final class EventHistory implements Answerer {
       int last = matches.size() - 1;
       boolean isOfTheSameEpoch =
           last >= 0 && matches.obligation(last) == row && matches.epoch(last) == epoch;
-      Values merged =
-          isOfTheSameEpoch && query.reportsEvents()
-              ? query.merge(matches.report(last), report)
-              : null;
-      if (merged != null) {
-        matches.replaceReport(last, merged);
-      } else if (isOfTheSameEpoch && !query.reportsEvents()) {
-        matches.replaceValue(last, matches.value(last) + 1);
-      } else {
-        matches.add(row, node, epoch, query.reportsEvents() ? position : 1, report);
+      long value = query.reportsEvents() ? position : 1;
+      if (!isOfTheSameEpoch || !RunningTotals.merge(query, matches, last, epoch, value, report)) {
+        matches.add(row, node, epoch, value, report);
       }
       return !batch.needsAny(row) && !mustShorten();
     }

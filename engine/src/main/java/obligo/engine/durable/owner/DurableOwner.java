@@ -76,6 +76,8 @@ public final class DurableOwner {
 
   private Map<String, Integer> wokenBefore = Map.of();
   private @Nullable AskedSource lastHeard;
+  private long ownFailures;
+  private int longestJudgement;
 
   /**
    * What a cursor has moved over and the rows still lack. Until these are done, no other instance
@@ -109,6 +111,18 @@ public final class DurableOwner {
   /** Whether the rows have all that the cursors say. */
   public boolean isConsistent() {
     return arriving.isEmpty();
+  }
+
+  /** A running count of its verdicts other than met. */
+  public long failures() {
+    return ownFailures;
+  }
+
+  /** The most work that one instance has taken since the last call. */
+  public int takeLongestJudgement() {
+    int longest = longestJudgement;
+    longestJudgement = 0;
+    return longest;
   }
 
   public boolean hasNews() {
@@ -174,21 +188,18 @@ public final class DurableOwner {
         + Math.max(reviewed.size(), judgeDue(byId.keySet(), byId::get, budget));
   }
 
-  /**
-   * Nothing will call for them again, so those that costly rows leave no time for come before a
-   * cut.
-   */
+  /** Nothing will call for them again, so those that it has no time for come before a cut. */
   private int judgeDue(
       Collection<InstanceId> due, Function<InstanceId, @Nullable StoredInstance> rows, int budget) {
     int work = 0;
     for (InstanceId id : new LinkedHashSet<>(due)) {
-      if (work < due.size() + budget) {
+      if (work < budget) {
         work += judge(rows.apply(id));
       } else {
         var _ = arrivingFor(id);
       }
     }
-    return Math.max(work, due.size());
+    return Math.max(work, Math.min(due.size(), budget));
   }
 
   /** Asks about the steps that judging has added, and for the silence that its deadlines need. */
@@ -398,7 +409,9 @@ public final class DurableOwner {
     if (instance != null && decision != null) {
       decide(instance.id, unlessDoubted(instance, decision));
     }
-    return instance == null ? 1 : judge.finish();
+    int work = instance == null ? 1 : judge.finish();
+    longestJudgement = Math.max(longestJudgement, work);
+    return work;
   }
 
   /** A shelved instance's verdict does not pass through the pending set, which would do this. */
@@ -417,6 +430,7 @@ public final class DurableOwner {
   void decide(InstanceId id, Judge.Decision decision) {
     if (decision.verdict() != Verdict.MET) {
       failures.add();
+      ownFailures++;
     }
     Evidence evidence = decision.evidence();
     EpochInstances open = pending.epochInstances(id.epoch());
