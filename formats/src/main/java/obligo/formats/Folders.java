@@ -1,6 +1,7 @@
 package obligo.formats;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -18,6 +19,8 @@ public final class Folders {
     }
     try (Stream<Path> all = Files.walk(folder)) {
       return all.toList();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
   }
 

@@ -109,6 +109,11 @@ final class CloseWitnesses {
     if (!JournalEnds.speaksFor(node, caller, seats)) {
       throw new IOException(caller + " may not speak for node " + node);
     }
+    return marksOf(node, in, folder);
+  }
+
+  /** Saves the close that a request has, if any. A draft must not be renamed during a listing. */
+  static synchronized byte[] marksOf(int node, ByteReader in, Path folder) throws IOException {
     Path marks = folder.resolve("closed").resolve(Integer.toString(node));
     if (in.hasMore()) {
       Files.createDirectories(marks);
