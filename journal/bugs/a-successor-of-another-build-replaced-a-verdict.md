@@ -21,12 +21,12 @@ That left one case. The checksum could be lost before it was committed, with the
 | the same, unless the leader's disk is still there | a disk that went back by one entry looks like one that never got it |
 | rely on the 16 bits of check that the owner puts into each record | they do stop most misreadings. But they leave out the evidence, and a record that fails them is dropped, and judged again |
 | the leader applies an entry before its commit, and sends the checksum with it | no delay, but a leader that is deposed must rebuild its state, and a small command can write gigabytes |
-| a follower applies an entry as soon as it has synced it, since two disks then have it, and saves its own checksum | no delay. It needs a commit index that Ratis does not give, and a file that the barrier must read. This is the way to win the time back |
+| a follower applies an entry as soon as it has synced it, since two disks then have it, and saves its own checksum | no delay. It needs a commit index that Ratis does not give, and a file that the barrier must read. Nor does the third seat learn of that file |
 | **always wait for the second commit** | chosen, and the only one that was built. A fault may cost time, but not an answer. It deleted `PeerBuilds`, and the polling of the leader's syncs |
 
 **Test.** `TooManyFaultsTest.aLeaderServesNothingThatOnlyItsOwnDiskConfirms`. Two tests went with the early serving: one demanded it, and the marked one began with it.
 
-**Cost.** Each verdict waits one more round trip to the nearest other replica of its partition. That takes up the margin of G1, which is a known issue now.
+**Cost.** Each verdict waits one more round trip to the nearest other replica of its partition. That takes up the margin of G1, so [appends were pipelined](../pipelining-appends.md) afterwards.
 These are single runs of `site-calm --sites 3 --apart 40 --nodes 6 --journal local --rate 100 --calm 20 --lean --crowded --seed 5150`, on four cores of a busy machine. The second build has some other changes too.
 
 | build | median delay | longest wait once warm |

@@ -14,10 +14,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -55,6 +57,12 @@ final class Cluster<R> implements AutoCloseable {
   /** The seats that have too many requests waiting to say where they stand. */
   final Set<Integer> busy = ConcurrentHashMap.newKeySet();
 
+  /** Each call waits for so many milliseconds before it is sent. */
+  volatile LongSupplier delayMs = () -> 0;
+
+  /** The most appends that have been on their way to one seat at once, with such a delay. */
+  final AtomicInteger mostAppendsAtOnce = new AtomicInteger();
+
   final AtomicLong messages = new AtomicLong();
   final AtomicLong bytes = new AtomicLong();
   UnaryOperator<Settings> tuning = settings -> settings;
@@ -67,6 +75,7 @@ final class Cluster<R> implements AutoCloseable {
   private final Set<Integer> cutOff = ConcurrentHashMap.newKeySet();
   private final Map<Integer, CompletableFuture<Void>> stalls = new ConcurrentHashMap<>();
   private volatile boolean pulsesPassStalls;
+  private final Map<List<?>, AtomicInteger> appendsOnTheirWay = new ConcurrentHashMap<>();
   private volatile Set<Integer> parted = Set.of();
 
   Cluster(Path root, int seats, Opener<R> opener) {
@@ -108,7 +117,7 @@ final class Cluster<R> implements AutoCloseable {
     Store store =
         new Store(
             tuning.apply(settings),
-            (to, _, request) -> call(seat, to, request),
+            (to, _, request) -> callAfterTheDelay(seat, to, request),
             healthOf(seat),
             barriers,
             size ->
@@ -286,6 +295,24 @@ final class Cluster<R> implements AutoCloseable {
       throw new NotRunning();
     }
     return process;
+  }
+
+  private CompletableFuture<byte[]> callAfterTheDelay(int from, String process, byte[] request) {
+    long millis = delayMs.getAsLong();
+    if (millis == 0) {
+      return call(from, process, request);
+    }
+    int appends = isOf(Peers.Call.APPEND, request) ? 1 : 0;
+    AtomicInteger onTheirWay =
+        appendsOnTheirWay.computeIfAbsent(List.of(from, process), _ -> new AtomicInteger());
+    mostAppendsAtOnce.accumulateAndGet(onTheirWay.addAndGet(appends), Math::max);
+    return new CompletableFuture<byte[]>()
+        .completeOnTimeout(request, millis, TimeUnit.MILLISECONDS)
+        .thenCompose(
+            _ -> {
+              onTheirWay.addAndGet(-appends);
+              return call(from, process, request);
+            });
   }
 
   private CompletableFuture<byte[]> call(int from, String process, byte[] request) {

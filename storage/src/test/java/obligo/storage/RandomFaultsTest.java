@@ -27,11 +27,13 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Rounds of faults under load. In each, one replica may lag, any may die, one disk is harmed, and
  * they come back in any order. {@code -Dseed}, {@code -Drounds} and {@code -Dgate=false} vary it,
- * and {@code -Dunreleased=300} makes the journal long enough for its files to be sealed.
+ * and {@code -Dunreleased=300} makes the journal long enough for its files to be sealed. {@code
+ * -Dapart=20} delays each call by so many milliseconds, so that appends are pipelined.
  */
 class RandomFaultsTest {
   private static final int ROUNDS = Integer.getInteger("rounds", 5);
   private static final int UNRELEASED = Integer.getInteger("unreleased", 0);
+  private static final int APART_MS = Integer.getInteger("apart", 0);
   private static final long CHANCE_TO_ELECT_NANOS = 800_000_000;
   private static final int VERDICTS_IN_A_STEP = 2_000;
 
@@ -108,6 +110,7 @@ class RandomFaultsTest {
     if (!Boolean.parseBoolean(System.getProperty("gate", "true"))) {
       cluster.barriers = _ -> new RecoveryBarrier(List.of());
     }
+    cluster.delayMs = () -> APART_MS;
     cluster.startAll();
     AtomicBoolean done = new AtomicBoolean();
     try (var thread = Executors.newSingleThreadExecutor()) {

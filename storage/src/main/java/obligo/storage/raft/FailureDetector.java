@@ -102,7 +102,7 @@ final class FailureDetector {
     return out.toByteArray();
   }
 
-  private CompletableFuture<ByteReader> send(int seat) {
+  CompletableFuture<ByteReader> send(int seat) {
     return peers.send(seat, Peers.Call.PULSE, own(0)::write);
   }
 

@@ -1,0 +1,48 @@
+package obligo.storage.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AppendWindowTest {
+  private static final long MS = 1_000_000;
+
+  private final AppendWindow window = new AppendWindow(0);
+
+  @ParameterizedTest
+  @CsvSource({"1, 2, 1", "1, 300, 1", "40, 42, 8", "40, 60, 3", "40, 190, 1", "300, 301, 8"})
+  void onlyAFollowerThatIsFarAndQuickGetsSeveral(long distanceMs, long appendMs, int size) {
+    window.noteProbe(distanceMs * MS);
+    window.noteSaved(appendMs * MS);
+
+    assertThat(window.size()).isEqualTo(size);
+  }
+
+  @Test
+  void loadIsNotTakenForDistance() {
+    window.noteProbe(MS);
+    window.noteProbe(200 * MS);
+    window.noteSaved(201 * MS);
+
+    assertThat(window.size()).isOne();
+  }
+
+  @Test
+  void oneGoesAtATimeUntilTheFollowerHasSavedSomeAndAfterTrouble() {
+    window.noteProbe(40 * MS);
+    assertThat(window.size()).isOne();
+    window.noteSaved(41 * MS);
+    window.noteTrouble();
+
+    assertThat(window.size()).isOne();
+  }
+
+  @Test
+  void probesGetRare() {
+    assertThat(LongStream.range(0, 36_000).filter(tenth -> window.takeProbe(tenth * 100 * MS)))
+        .hasSizeBetween(10, 15);
+  }
+}
