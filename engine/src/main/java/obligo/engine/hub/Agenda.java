@@ -64,6 +64,7 @@ final class Agenda {
   private static final int FORWARDED_BYTES = 64;
   private static final long DROP_MS = 400;
   private static final long CREDIT_MS = 150;
+  private static final long OVERLOAD_MS = 10_000;
 
   /** Work is counted in so many parts of a unit. A fed row or a match takes one. */
   static final int PARTS = 4;
@@ -79,6 +80,7 @@ final class Agenda {
   private final LateList behind = new LateList();
   private long dueMs = Long.MAX_VALUE;
   private final Present present = new Present();
+  private long overloadedUntilMs = Long.MIN_VALUE;
   private long workDone;
   private long batchBytes;
   private long matchesHeld;
@@ -188,8 +190,14 @@ final class Agenda {
     return present.newest();
   }
 
+  /** Notes that many nodes get on without catching up. */
+  void noteOverload(long nowMs) {
+    overloadedUntilMs = nowMs + OVERLOAD_MS;
+  }
+
+  /** In an overload any node may be silent for seconds, so then all count as moving. */
   boolean isMoving(int node, long nowMs) {
-    return present.isMoving(node, nowMs);
+    return nowMs < overloadedUntilMs || present.isMoving(node, nowMs);
   }
 
   void charge(long parts) {

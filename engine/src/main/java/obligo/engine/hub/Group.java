@@ -165,6 +165,9 @@ final class Group {
     isAwake = false;
     coverage.publish(nowMs, present);
     through = coverage.published().through();
+    if (coverage.takeStragglers(Laggards.MOST_NAMED)) {
+      agenda.noteOverload(nowMs);
+    }
     laggards = Laggards.of(coverage.published().late(), node -> agenda.isMoving(node, nowMs));
     agenda.charge(late().size() / Agenda.LATE_NODES_A_PART);
     return Math.min(

@@ -2,6 +2,7 @@ package obligo.engine.hub;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -29,6 +30,9 @@ final class MergedCoverage {
 
   /** Members that were late elsewhere, and have yet to answer here. */
   private final boolean[] isExcused;
+
+  /** Members whose last advance left them late. */
+  private final BitSet stragglers = new BitSet();
 
   private final Agenda agenda;
   private Coverage published;
@@ -79,6 +83,7 @@ final class MergedCoverage {
       isExcused[member] = false;
       hasChanged |= reached[member] < common || awaited == 0;
       reached[member] = through;
+      stragglers.set(member, through < common);
       lead = Math.max(lead, telling);
     }
   }
@@ -94,6 +99,15 @@ final class MergedCoverage {
   private long publishedOfMember(int node) {
     int late = Collections.binarySearch(published.late(), new Coverage.Late(node, 0), BY_NODE);
     return late < 0 ? published.through() : published.late().get(late).through();
+  }
+
+  /** Whether more than so many members have got further and stayed late, since it last said so. */
+  boolean takeStragglers(int most) {
+    boolean areMany = stragglers.cardinality() > most;
+    if (areMany) {
+      stragglers.clear();
+    }
+    return areMany;
   }
 
   long lead() {

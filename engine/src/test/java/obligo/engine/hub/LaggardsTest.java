@@ -42,13 +42,13 @@ class LaggardsTest {
   }
 
   @Test
-  void allAreNamedOnceTheyAreSilentThoughNobodySpeaks() {
+  void inAnOverloadTheSilentAreNamedOnlyAfterALongWhile() {
     fallBehind();
     Coverage told = ofAll.coverage(Coverage.NOTHING, behind);
 
-    for (long untilMs = nowMs + 1_500; agenda.dueMs() < untilMs; ) {
-      agenda.answer(agenda.dueMs());
-    }
+    waitFor(5_000);
+    assertThat(ofAll.coverage(told, behind)).isEqualTo(told);
+    waitFor(6_000);
 
     assertThat(ofAll.coverage(told, behind).through()).isEqualTo(210);
     assertThat(ofAll.coverage(told, behind).late())
@@ -59,8 +59,7 @@ class LaggardsTest {
   @Test
   void noEpochGoesBackWhenTheSilentMoveAgain() {
     fallBehind();
-    nowMs += 2_000;
-    agenda.answer(nowMs);
+    waitFor(11_000);
     Coverage told = ofAll.coverage(Coverage.NOTHING, behind);
 
     reach(node -> node < SLOW ? 25 + node : 220);
@@ -72,6 +71,26 @@ class LaggardsTest {
           .isBetween(told.leastAt(place), node < SLOW ? 25L + node : 220L);
     }
     assertThat(next.least()).isEqualTo(25);
+  }
+
+  @Test
+  void manyThatFallSilentTogetherAreNamedAfterASecond() {
+    reach(_ -> 10);
+    for (int turn = 1; turn <= 6; turn++) {
+      long epoch = 10 + 2L * turn;
+      reach(node -> node < SLOW ? 10 : epoch);
+    }
+
+    assertThat(ofAll.coverage(Coverage.NOTHING, behind).through()).isEqualTo(22);
+    assertThat(ofAll.coverage(Coverage.NOTHING, behind).late()).hasSize(SLOW);
+  }
+
+  /** Nobody speaks meanwhile. */
+  private void waitFor(long durationMs) {
+    nowMs += durationMs;
+    while (agenda.dueMs() < nowMs) {
+      agenda.answer(agenda.dueMs());
+    }
   }
 
   private void fallBehind() {
