@@ -70,6 +70,8 @@ final class Paths {
   private Overflow overflow = Overflow.NONE;
   private long endlessCountedMs = Long.MIN_VALUE;
   private long endless;
+  private long countLastingAtMs = Long.MIN_VALUE;
+  private long lasting;
 
   /** How often it has swapped since nothing was held. */
   private int swaps;
@@ -130,6 +132,7 @@ final class Paths {
       parked.handOver(durable, plans);
       parkedPart = room.partTakenBy(parked.bytes());
       keepsParked = shouldKeepParked(nextEpoch);
+      durable.noteLag(slowPeers.lagEpochs());
       durable.noteParked(parked.firstEpoch(), keepsParked);
       swapIfStandingStill();
       overflow =
@@ -169,8 +172,13 @@ final class Paths {
    * heaps of their settlers.
    */
   private boolean areFew(long parkedOnes) {
-    return parkedOnes <= limits.fewParked()
-        || parkedOnes <= PARKED_FOR_A_LASTING_ONE * sumOf(openByRule(), durable::takesSoon);
+    if (parkedOnes <= limits.fewParked()) {
+      return true;
+    } else if (nowMs >= countLastingAtMs) {
+      countLastingAtMs = nowMs + limits.handBackAfterMs(); // A count visits every open instance.
+      lasting = sumOf(openByRule(), durable::takesSoon);
+    }
+    return parkedOnes <= PARKED_FOR_A_LASTING_ONE * lasting;
   }
 
   private Object2LongMap<SlowLanes.Rule> openByRule() {

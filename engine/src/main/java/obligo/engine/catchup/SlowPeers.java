@@ -23,6 +23,9 @@ final class SlowPeers implements Peers {
   /** By node or hub that is slow, when it will count as absent unless it gets further. */
   private final Int2LongMap slowUntilMs = new Int2LongOpenHashMap();
 
+  /** By how many epochs the last overdue answer of each of those was late. */
+  private final Int2LongMap lags = new Int2LongOpenHashMap();
+
   private long present;
   private long nowMs;
 
@@ -37,6 +40,7 @@ final class SlowPeers implements Peers {
     nowMs = timeMs;
     if (!slowUntilMs.isEmpty()) {
       slowUntilMs.values().removeIf(untilMs -> untilMs <= nowMs);
+      lags.keySet().retainAll(slowUntilMs.keySet());
     }
   }
 
@@ -44,21 +48,26 @@ final class SlowPeers implements Peers {
     return slowUntilMs.isEmpty();
   }
 
+  /** By how many epochs the slowest is behind, or 0. */
+  long lagEpochs() {
+    return lags.values().longStream().max().orElse(0);
+  }
+
   boolean includesAnyOf(Absence absence) {
     return absence.sources().stream()
-        .anyMatch(
-            each ->
-                slowUntilMs.containsKey(each.node())
-                    || slowUntilMs.containsKey(each.participant()));
+        .anyMatch(each -> isSlow(each.node()) || isSlow(each.participant()));
   }
 
   /** By a sample of one of its instances. */
   boolean areAwaitedBy(InstanceHolder holder) {
-    if (slowUntilMs.isEmpty()) {
-      return false;
-    }
-    var awaited = holder.awaitedByOne();
-    return !awaited.isEmpty() && includesAnyOf(Absence.of(awaited));
+    return !isEmpty()
+        && holder.awaitedByOne().stream()
+            .anyMatch(
+                each -> isSlow(each.participant()) || each.nodes().stream().anyMatch(this::isSlow));
+  }
+
+  private boolean isSlow(int peer) {
+    return slowUntilMs.containsKey(peer);
   }
 
   @Override
@@ -132,6 +141,7 @@ final class SlowPeers implements Peers {
         long patienceMs =
             Math.max(limits.handBackAfterMs(), Math.min(nowMs - askedAtMs, LONGEST_LAG_MS) / 4);
         slowUntilMs.mergeLong(peer, nowMs + patienceMs, Math::max);
+        lags.put(peer, present - due);
       }
     }
   }

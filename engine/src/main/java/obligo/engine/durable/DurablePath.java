@@ -76,6 +76,9 @@ public final class DurablePath implements Handover {
   private static final int LATE_EPOCHS = 4;
   private static final int EPOCHS_OF_GRACE = 5;
 
+  /** Slow peers put off the copying by at most so many times the usual age. */
+  private static final int MOST_AGES_OF_LAG = 8;
+
   private static final long NO_CUT = -1;
 
   private record Saved(long before, InstanceId end, long handOverAtMs) {}
@@ -109,6 +112,7 @@ public final class DurablePath implements Handover {
   private final Deque<Saved> overlapping = new ArrayDeque<>();
   private boolean isCopyingLeft;
   private boolean isHeapShort;
+  private long lagEpochs;
   private long saved;
   private InstanceId endOfSaved;
   private long handedOver;
@@ -186,6 +190,11 @@ public final class DurablePath implements Handover {
   @Override
   public void noteShortage(boolean isShort) {
     isHeapShort = isShort || context.peers().hasHandedBack(context.durability().ageEpochs());
+  }
+
+  @Override
+  public void noteLag(long epochs) {
+    lagEpochs = Math.min(epochs, MOST_AGES_OF_LAG * context.durability().ageEpochs());
   }
 
   @Override
@@ -331,7 +340,7 @@ public final class DurablePath implements Handover {
     long end =
         isHeapShort
             ? context.journal().next() - Math.min(age, AGE_IN_A_SHORTAGE)
-            : endOfTheRun(declared - age);
+            : endOfTheRun(declared - age - lagEpochs);
     return areAllOld ? declared : Math.min(declared, end);
   }
 

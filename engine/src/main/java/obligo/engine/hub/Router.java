@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import obligo.planner.Plan;
 import obligo.planner.Query;
 import obligo.protocol.Answerer;
@@ -32,6 +33,15 @@ public final class Router implements Answerer {
   /** A round routes for no longer, or owners would take a hub that is behind for absent. */
   private static final int LONGEST_ROUTING_MS = 1_000;
 
+  /** A batch whose windows all began so long ago is of a backlog, or of a state store. */
+  private static final int OLD_EPOCHS = 64;
+
+  /** A round routes the backlog for so long, or for as long as it has routed new batches. */
+  private static final int BACKLOG_MS = 100;
+
+  /** The time is looked at after so small a part of a step's budget. */
+  private static final int PARTS_OF_A_STEP = 8;
+
   private record Arrival(Obligations batch, Reply reply) {}
 
   /** Rows of a batch that no rendezvous serves yet, and that are routed together. */
@@ -47,6 +57,10 @@ public final class Router implements Answerer {
   private final FeedCatalogue feeds;
   private final Agenda agenda = new Agenda();
   private final Deque<Arrival> arrivals = new ArrayDeque<>();
+
+  /** Batches about instances that are late already. New ones do not wait behind them. */
+  private final Deque<Arrival> backlog = new ArrayDeque<>();
+
   private final Map<FeedCatalogue.Entry, Flow> flowsByFeed = new LinkedHashMap<>();
 
   private final Map<Question, Way> ways = new Object2ObjectOpenHashMap<>();
@@ -60,7 +74,11 @@ public final class Router implements Answerer {
   /** How many of the arrivals are of this round, which may take several steps to route them. */
   private int leftInRound;
 
-  private long routingUntilMs;
+  private boolean isRouting;
+  private long routingSinceMs;
+
+  /** When this round stops routing the backlog, once it has begun to. */
+  private long backlogUntilMs;
 
   /** The router of one of so many partitions. */
   public Router(Peers peers, int partition, int partitions) {
@@ -89,16 +107,22 @@ public final class Router implements Answerer {
     long held =
         agenda.batchBytes()
             + arrivedRows * RoutedBatch.ROW_BYTES
-            + (long) arrivals.size() * RoutedBatch.EMPTY_BYTES;
+            + (long) (arrivals.size() + backlog.size()) * RoutedBatch.EMPTY_BYTES;
     boolean isFull = held > limits.batchBytes() / (Agenda.Era.of(batch).lastsLong() ? 2 : 1);
     if (isFull && reply.handBack(() -> Answers.silence(Coverage.NOTHING))) {
       return;
     }
     arrivedRows += batch.size();
-    arrivals.add(new Arrival(batch, reply));
+    (isOld(batch) ? backlog : arrivals).add(new Arrival(batch, reply));
     if (batch.isUrgent()) {
       agenda.rounds().hurry();
     }
+  }
+
+  private boolean isOld(Obligations batch) {
+    long oldBefore = agenda.newestEpoch() - OLD_EPOCHS;
+    return batch.isOverdue()
+        || IntStream.range(0, batch.size()).allMatch(row -> batch.from(row) < oldBefore);
   }
 
   /** Whether a batch, such as that of a feed, serves a rule with several steps. */
@@ -118,19 +142,24 @@ public final class Router implements Answerer {
    */
   public long step(long nowMs, int budget) {
     Rounds rounds = agenda.rounds();
-    leftInRound = nowMs < routingUntilMs ? leftInRound : Math.min(leftInRound, 1);
-    arrivedAtMs = arrivals.size() == leftInRound ? Long.MAX_VALUE : Math.min(arrivedAtMs, nowMs);
-    if (leftInRound > 0) {
-      routeSome(budget);
+    leftInRound =
+        nowMs < routingSinceMs + LONGEST_ROUTING_MS ? leftInRound : Math.min(leftInRound, 1);
+    arrivedAtMs =
+        arrivals.size() == leftInRound && backlog.isEmpty()
+            ? Long.MAX_VALUE
+            : Math.min(arrivedAtMs, nowMs);
+    if (isRouting) {
+      routeSome(budget, nowMs);
     }
-    while (leftInRound == 0) {
+    while (!isRouting) {
       switch (rounds.advance(nowMs, newsAtMs(), peers)) {
         case ASK -> {
           tendFlows();
           leftInRound = arrivals.size();
-          routingUntilMs = nowMs + LONGEST_ROUTING_MS;
-          arrivedAtMs = Long.MAX_VALUE;
-          routeSome(budget);
+          routingSinceMs = nowMs;
+          backlogUntilMs = Long.MAX_VALUE;
+          arrivedAtMs = backlog.isEmpty() ? Long.MAX_VALUE : arrivedAtMs;
+          routeSome(budget, nowMs);
         }
         case ANSWER -> {
           // Feeds have gone on meanwhile, and must be joined before their coverage is told.
@@ -157,7 +186,7 @@ public final class Router implements Answerer {
   }
 
   private long newsAtMs() {
-    return arrivals.isEmpty() ? agenda.dueMs() : arrivedAtMs;
+    return arrivals.isEmpty() && backlog.isEmpty() ? agenda.dueMs() : arrivedAtMs;
   }
 
   /** If they are too large together, the largest gives way. */
@@ -172,19 +201,33 @@ public final class Router implements Answerer {
   }
 
   /** The nodes are asked only after the round's last arrival, so that each gets one packet. */
-  private void routeSome(int budget) {
+  private void routeSome(int budget, long nowMs) {
     for (long routed = 0; routed < budget && leftInRound > 0; leftInRound--) {
-      Arrival arrival = arrivals.remove();
-      arrivedRows -= arrival.batch.size();
-      if (!arrival.reply.isCancelled()) {
-        routed += arrival.batch.size();
-        route(arrival.batch, arrival.reply);
+      routed += route(arrivals.remove());
+    }
+    if (leftInRound == 0) {
+      backlogUntilMs =
+          Math.min(backlogUntilMs, nowMs + Math.max(BACKLOG_MS, nowMs - routingSinceMs));
+      for (long routed = 0;
+          routed <= budget / PARTS_OF_A_STEP && nowMs < backlogUntilMs && !backlog.isEmpty(); ) {
+        routed += route(backlog.remove());
       }
     }
     flowsByFeed.values().forEach(Flow::join);
-    if (leftInRound == 0) {
+    isRouting = leftInRound > 0 || (nowMs < backlogUntilMs && !backlog.isEmpty());
+    if (!isRouting) {
       agenda.askNodes(peers);
     }
+  }
+
+  /** Returns how many rows it has routed. */
+  private int route(Arrival arrival) {
+    arrivedRows -= arrival.batch.size();
+    if (arrival.reply.isCancelled()) {
+      return 0;
+    }
+    route(arrival.batch, arrival.reply);
+    return arrival.batch.size();
   }
 
   private void route(Obligations rows, Reply reply) {

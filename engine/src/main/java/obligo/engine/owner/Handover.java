@@ -31,5 +31,11 @@ public interface Handover {
 
   void forgetResidual(InstanceId id);
 
+  /**
+   * Notes by how many epochs peers are behind with their answers. Instances that are open only for
+   * that reason are about to be decided, and would cost far more in the store.
+   */
+  void noteLag(long epochs);
+
   boolean has(long epoch, RulePlan rule);
 }

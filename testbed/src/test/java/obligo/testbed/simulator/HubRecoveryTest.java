@@ -120,19 +120,35 @@ class HubRecoveryTest {
     assertThat(copies.get()).isLessThan(450L * NODES * SALES);
   }
 
-  /** The hub is a fifth busy, and must first be asked again about 90 s of open instances. */
+  /** They are five to seven epochs late, so any change of timing may tip it. */
   @Test
-  @KnownBug(value = "H1", fails = "to be greater than or equal to: 945")
+  @KnownBug(value = "H1", fails = "to be greater than or equal to: 945", race = true)
   void onBusyCoresNewEpochsAreOnTimeFiveSecondsAfterARestartOfEverything() {
+    restartEverythingOnBusyCores();
+    run(50);
+
+    assertThat(verdicts[Verdict.BROKEN.ordinal()]).isGreaterThanOrEqualTo(epoch - 5);
+  }
+
+  @Test
+  void theyDoNotWaitBehindTheOldInstances() {
+    restartEverythingOnBusyCores();
+    run(40);
+
+    for (int second = 0; second < 10; second++) {
+      run(10);
+      assertThat(verdicts[Verdict.BROKEN.ordinal()]).isGreaterThanOrEqualTo(epoch - 20);
+    }
+  }
+
+  /** The hub is a fifth busy, and must first be asked again about 90 s of open instances. */
+  private void restartEverythingOnBusyCores() {
     capacity = new Capacity(300_000, 30_000, 100, 200, 8 << 20);
     start("always[0,1000] not recall", Tuning.DEFAULT, 3L << 30);
     run(900);
     for (int participant = 0; participant <= HUB; participant++) {
       cluster.lead(new Address(participant, 0), 1);
     }
-    run(50);
-
-    assertThat(verdicts[Verdict.BROKEN.ordinal()]).isGreaterThanOrEqualTo(epoch - 5);
   }
 
   /** The hub's heap has room for one and a half obligations an instance. */

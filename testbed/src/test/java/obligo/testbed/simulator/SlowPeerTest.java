@@ -1,5 +1,6 @@
 package obligo.testbed.simulator;
 
+import static obligo.testbed.simulator.SmallCluster.ACK;
 import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,8 +11,10 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import obligo.backtest.Budget;
 import obligo.backtest.Capacity;
+import obligo.engine.NodeMonitor;
 import obligo.model.Event;
 import obligo.model.Verdict;
+import obligo.verdicts.pending.PendingInstances;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,6 +24,7 @@ class SlowPeerTest {
   private static final int A = 0;
   private static final int B = 1;
   private static final int C = 2;
+  private static final int HUB = 3;
   private static final List<String> NODES = List.of("a", "b", "c");
   private static final int NOTE = 2;
   private static final int RATE = 50;
@@ -47,6 +51,31 @@ class SlowPeerTest {
     }
     assertThat(cluster.verdictsOf("r")).hasSize(RATE * EPOCHS).containsOnly(Verdict.MET);
     return cluster.monitor(A).workDone();
+  }
+
+  /** Each is met by an ack of its own epoch. The hub ends up over a minute behind. */
+  @Test
+  void instancesWithNoDeadlineThatOnlyAwaitASlowHubDoNotGoToTheStore() {
+    var cluster =
+        new SmallCluster(
+            NODES,
+            "rule r on r: req at a expect eventually ack(k == r.k) at others",
+            Budget.DEFAULT);
+    cluster.failOver(HUB, new Capacity(30_000_000, 0, 0, Double.POSITIVE_INFINITY, Long.MAX_VALUE));
+    cluster.failOver(HUB, new Budget(Budget.DEFAULT.heapBytes(), 2_000));
+    PendingInstances pending = ((NodeMonitor) cluster.monitor(A)).pending().orElseThrow();
+
+    for (int epoch = 0; epoch < 1_200; epoch++) {
+      long first = 5L * epoch;
+      cluster.seal(A, events(REQ, 5, i -> first + i));
+      cluster.seal(B, events(ACK, 5, i -> first + i));
+      cluster.idle(1, C);
+    }
+
+    assertThat(cluster.verdicts()).isBetween(1_000, 3_500);
+    assertThat(pending.openInstances() + cluster.verdicts())
+        .as("those that are not shelved, but for verdicts on their way")
+        .isGreaterThan(5_700);
   }
 
   /** It reads its messages far more slowly than they come, so their stream's window fills. */
