@@ -154,6 +154,17 @@ public final class BatchBytes {
     return new Batch.Marks(delays, (int) (ofStates / 2), ofStates % 2 == 1, bookmark);
   }
 
+  /** Reads the head of a stored batch, and says how many events follow. They need not be there. */
+  public static int skipToStoredEvents(ByteReader in) {
+    int flags = in.readBelow(2 * HAS_BOOKMARK);
+    in.readVarint();
+    in.readVarint();
+    in.readVarint();
+    int count = in.readBelow(1 << 24);
+    readMarks(flags, count, in);
+    return count;
+  }
+
   public Batch read(ByteReader in) {
     return read(in, unused -> {});
   }

@@ -49,6 +49,16 @@ public final class Pieces {
     return pieces;
   }
 
+  /** Reads up to an entry's data, and says whether that begins a command. */
+  public static boolean readIsFirst(ByteReader entry) {
+    return (readMarks(entry) & FIRST) != 0;
+  }
+
+  private static int readMarks(ByteReader entry) {
+    Format.RAFT_LOG.readHeader(entry);
+    return entry.readByte();
+  }
+
   /** Takes the next entry, and gives the command if that completes one. */
   public @Nullable Command join(LogEntryProto entry) {
     if (!entry.hasStateMachineLogEntry()) {
@@ -58,8 +68,7 @@ public final class Pieces {
     ByteString piece = entry.getStateMachineLogEntry().getLogData();
     ByteReader head =
         new ByteReader(piece.substring(0, Math.min(MAX_HEAD_BYTES, piece.size())).toByteArray());
-    Format.RAFT_LOG.readHeader(head);
-    int marks = head.readByte();
+    int marks = readMarks(head);
     if ((marks & FIRST) != 0) {
       joined = ByteString.EMPTY;
       first = entry.getIndex();

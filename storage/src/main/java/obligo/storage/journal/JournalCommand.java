@@ -128,7 +128,10 @@ final class JournalCommand {
   }
 
   private static Optional<Reach> readHead(ByteReader in) {
-    Kind kind = readKind(in);
+    return readHead(readKind(in), in);
+  }
+
+  static Optional<Reach> readHead(Kind kind, ByteReader in) {
     if (kind.isSeal()) {
       in.readVarint();
       in.readBytes();
@@ -136,7 +139,7 @@ final class JournalCommand {
     return kind == Kind.BATCHES || kind.isSeal() ? Optional.of(Reach.read(in)) : Optional.empty();
   }
 
-  private static Kind readKind(ByteReader in) {
+  static Kind readKind(ByteReader in) {
     Format.JOURNAL.readHeader(in);
     in.readVarint();
     return Kind.read(in);

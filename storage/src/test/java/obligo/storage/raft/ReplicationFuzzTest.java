@@ -43,8 +43,8 @@ class ReplicationFuzzTest {
     var command = beginning.toBuilder().setStateMachineLogEntry(data).build();
 
     fuzz(
-        new Append(5, LAST, 199, false, List.of(beginning, command))::write,
-        in -> Append.read(in, peers).toRatis(peers, 1));
+        out -> new Append(5, LAST, 199, false, List.of(beginning, command)).write(out, peers.entries().newWriter(5)),
+        in -> Append.read(in, peers, new PackedEntries.Reader()).toRatis(peers, 1));
   }
 
   @Test

@@ -1,0 +1,113 @@
+package obligo.storage.copies;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Random;
+import obligo.model.BadInput;
+import org.junit.jupiter.api.Test;
+
+class SharedPackerTest {
+  private final SharedPacker packer = new SharedPacker(null);
+  private final Follower first = new Follower();
+  private final Follower second = new Follower();
+  private int packings;
+
+  private final class Follower {
+    final SharedPacker.Feed feed = packer.newFeed();
+    Unpacker unpacker = new Unpacker();
+    long next;
+
+    byte[] packNext() {
+      long index = next++;
+      return feed.pack(
+          index,
+          () -> {
+            packings++;
+            return entry(index);
+          });
+    }
+
+    void take(int count) {
+      for (int i = 0; i < count; i++) {
+        assertThat(unpacker.unpack(next, packNext())).isEqualTo(entry(next - 1));
+      }
+    }
+
+    void restartAt(long index) {
+      next = index;
+      unpacker = new Unpacker();
+      feed.beginAfresh();
+    }
+  }
+
+  @Test
+  void anEntryIsPackedOnceForBothFollowers() {
+    first.take(10);
+    second.take(20);
+    first.take(10);
+
+    assertThat(packings).isEqualTo(20);
+  }
+
+  @Test
+  void aFollowerThatAlwaysTrailsJoinsTheSharedStreamAgain() {
+    first.take(30_000);
+    second.restartAt(5);
+    second.take(29_990);
+    takeInTurn(10);
+
+    packings = 0;
+    takeInTurn(100);
+
+    assertThat(packings).isEqualTo(100);
+  }
+
+  @Test
+  void aFollowerThatHasMissedAnEntryOrForgottenAllRefusesTheNext() {
+    first.take(3);
+    var _ = first.packNext();
+    byte[] fifth = first.packNext();
+
+    for (Unpacker unpacker : List.of(first.unpacker, new Unpacker())) {
+      assertThatThrownBy(() -> unpacker.unpack(4, fifth)).hasMessageContaining("did not come");
+    }
+  }
+
+  @Test
+  void anEntryOfAnotherStreamIsRefusedThoughItsIndexFits() {
+    first.take(3);
+    var other = new Packer(null);
+    var _ = other.pack(entry(2));
+
+    assertThatThrownBy(() -> first.unpacker.unpack(3, other.pack(entry(3))))
+        .isInstanceOf(BadInput.class);
+  }
+
+  @Test
+  void followersMayLagRestartAndSkipAtWill() {
+    var random = new Random(1);
+    for (int step = 0; step < 20_000; step++) {
+      Follower follower = random.nextBoolean() ? first : second;
+      long near = (random.nextBoolean() ? first : second).next + random.nextInt(21) - 10;
+      switch (random.nextInt(20)) {
+        case 0 -> follower.restartAt(Math.max(0, near));
+        case 1 -> follower.next = Math.max(0, near);
+        default -> follower.take(random.nextInt(4));
+      }
+    }
+  }
+
+  private void takeInTurn(int count) {
+    for (int i = 0; i < count; i++) {
+      first.take(1);
+      second.take(1);
+    }
+  }
+
+  private static byte[] entry(long index) {
+    return ("entry " + index).getBytes(UTF_8);
+  }
+}
