@@ -205,7 +205,8 @@ final class EventFinder {
     }
     mark(words + texts + 1);
     var lengths = new Lengths(type, words, texts);
-    if (!withLengths.containsKey(lengths) && (words + texts >= Shape.MOST_FIELDS || shapes >= MOST_SHAPES)) {
+    if (!withLengths.containsKey(lengths)
+        && (words + texts >= Shape.MOST_FIELDS || shapes >= MOST_SHAPES)) {
       return null;
     }
     return admit(withLengths.computeIfAbsent(lengths, this::shapeOf));

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Packs the entries of one term's leader once for both followers. A follower that is out of step
- * gets a stream of its own. When it comes near, the shared stream begins afresh so that it can join.
+ * gets a stream of its own. When it comes near, the shared stream begins afresh so that it can
+ * join.
  */
 public final class SharedPacker {
   private static final int MOST_KEPT_BYTES = 1 << 20;

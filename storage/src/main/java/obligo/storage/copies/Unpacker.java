@@ -35,8 +35,7 @@ public final class Unpacker {
     } else if (reader == null || index != nextIndex) {
       throw new BadInput("entry " + index + " was packed after one that did not come");
     }
-    byte[] entry =
-        reader == null ? in.readRaw(head >> 2) : reader.read(head >> 2, new Coder(in));
+    byte[] entry = reader == null ? in.readRaw(head >> 2) : reader.read(head >> 2, new Coder(in));
     in.expectEnd();
     sum.update(entry);
     if (sum.getValue() != expected) {

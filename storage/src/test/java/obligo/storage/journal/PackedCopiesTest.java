@@ -72,7 +72,8 @@ class PackedCopiesTest {
     List<Event> events = IntStream.range(0, 300).mapToObj(i -> parcel(2 * i)).toList();
 
     assertThat(copy(post(events)) / 300.0).isLessThan(20.0);
-    assertThat(copy(JournalCommand.seal(0, 0, new byte[9], List.of(Batch.sealed(0, events)), CODEC)))
+    assertThat(
+            copy(JournalCommand.seal(0, 0, new byte[9], List.of(Batch.sealed(0, events)), CODEC)))
         .isLessThan(150);
   }
 
@@ -215,14 +216,18 @@ class PackedCopiesTest {
           List.of("01", "09af", "09AF", "0f-", "0z", "0Z", "aZ_", " é\uD800\0")
               .get(random.nextInt(8));
       var text = new StringBuilder();
-      for (int n = random.nextInt(random.nextInt(200) == 0 ? 3000 : 1 << random.nextInt(8)); n > 0; n--) {
+      for (int n = random.nextInt(random.nextInt(200) == 0 ? 3000 : 1 << random.nextInt(8));
+          n > 0;
+          n--) {
         text.append(letters.charAt(random.nextInt(letters.length())));
       }
       texts.add(text + (random.nextBoolean() ? "" : "" + (999_990 + random.nextInt(20))));
     }
     long number = random.nextLong() >> random.nextInt(64);
     long near = List.of(Long.MIN_VALUE, Long.MAX_VALUE, 1L << 16, 0L).get(random.nextInt(4));
-    long[] words = {number, near, random.nextBoolean() ? number : near + random.nextInt(9) - 4, 0, 1, 0};
+    long[] words = {
+      number, near, random.nextBoolean() ? number : near + random.nextInt(9) - 4, 0, 1, 0
+    };
     int type = random.nextInt(random.nextBoolean() ? 3 : 2000) - 1;
     return type < 0 ? Event.UNDECLARED : new Event(type, words, texts.toArray(String[]::new));
   }

@@ -46,7 +46,8 @@ class GoldenReplicationTest {
             .build();
 
     var append = new Append(5, last, 199, true, List.of(entry, entry));
-    var _ = peers.send(1, Peers.Call.APPEND, out -> append.write(out, peers.entries().newWriter(5)));
+    var _ =
+        peers.send(1, Peers.Call.APPEND, out -> append.write(out, peers.entries().newWriter(5)));
     assertThat(new Ballot(5, last, true).putTo(peers, 1)).isEqualTo(new Ballot.Vote(true, 9));
     new Ballot.Vote(true, 9).write(said);
     new Append.Refusal(AppendResult.NOT_LEADER, 6, 150, 140).write(said);

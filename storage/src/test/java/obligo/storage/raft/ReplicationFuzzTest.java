@@ -43,7 +43,9 @@ class ReplicationFuzzTest {
     var command = beginning.toBuilder().setStateMachineLogEntry(data).build();
 
     fuzz(
-        out -> new Append(5, LAST, 199, false, List.of(beginning, command)).write(out, peers.entries().newWriter(5)),
+        out ->
+            new Append(5, LAST, 199, false, List.of(beginning, command))
+                .write(out, peers.entries().newWriter(5)),
         in -> Append.read(in, peers, new PackedEntries.Reader()).toRatis(peers, 1));
   }
 
