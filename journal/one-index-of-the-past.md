@@ -33,6 +33,34 @@ A missing page cannot pass for an empty one. An epoch with no segment has no ans
 
 If the disk has no room, segments are dropped and states are replayed, at about the old cost. The scratch leaves half of the spare room free, and gives all back when a journal is short of room.
 
+## The cliff
+
+The simulator ran `orders` with 12 nodes, 200,000 events a second, 2,000 rules and `--cores 2`, with real scratch files. A process that leads four nodes on the default heap gives each index 75 MiB. Cores are measured processor time, from single runs on a busy machine. The runs of each build were simultaneous, and all 6.6 million verdicts were right.
+
+| | index, MiB | cores, all monitors | the busiest | bytes an event | 99th percentile, ms |
+| --- | --- | --- | --- | --- | --- |
+| before | 800 | 1.97 | 0.43 | 7.48 | 420 |
+| before | 75 | 4.62 | 1.71 | 7.52 | 1,917 |
+| now | 800 | 2.29 | 0.51 | 7.47 | 412 |
+| now | 75 | 2.29 | 0.55 | 7.47 | 415 |
+| now | 25 | 2.57 | 0.63 | 7.48 | 446 |
+
+So outgrowing the index cost the busiest node four times its time, and now costs 8%, or 24% at a third of that room. Another pair, which was not simultaneous, gave 33% at 75 MiB, and three on an idle machine gave 0 to 9%. There both builds took the same time with room to spare.
+**A backlog still costs more than live questions.** After a pause of 5 s, the busiest node was on time again in 5 s with 75 MiB, and in 3 s with 800.
+
+Twelve real processes with heaps of 256 MiB made scratch files and gave them back, and their 704,378 verdicts were right.
+
+## What we got wrong
+
+- **Texts went to the disk as UTF-8,** so half a surrogate pair came back as a question mark, and gave a wrong verdict. 330 fresh seeds missed it. A model that did not write the code found it with another seed, and fixed it.
+- **Every row counted as a search of every segment,** though most begin after it. The simulator then charged a third more for what cost a twentieth, and its nodes fell seconds behind.
+- **Epochs that only a late owner needs went to the disk too,** which kept files long enough to be written out.
+- **Every segment beyond the first 24 got a filter.** On 40 machines with overloaded hubs, a third of the busiest settler's time went on checking lines, for those and for late feeds. Filters are now written only after a long window has been searched, and the check is cheaper. That run was not repeated.
+
+## What is left
+
+Each hub's feed walks all the keys of a segment to find its own, which is dearer on the disk. A batch that reads only states still has the events of its window filed, to learn of the gaps.
+
 ## What we did not take
 
 - **The state store for everything.** Each row costs a put, and is copied to two replicas, for data that the journal already has.

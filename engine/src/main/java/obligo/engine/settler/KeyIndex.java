@@ -45,8 +45,11 @@ final class KeyIndex {
   /** The segments on the disk are reviewed once in so many epochs. */
   private static final int REVIEW_EPOCHS = 16;
 
-  /** So many segments on the disk are searched one by one. Further ones get a filter. */
-  private static final int FEW_ON_DISK = 24;
+  /** So many segments are searched one by one. Filters cost more than that to write. */
+  private static final int FEW_SEGMENTS = 24;
+
+  /** Segments get filters for so long after a window has spanned more. */
+  private static final int FILTERED_EPOCHS = 600;
 
   /** To move so many rows to the disk is one unit of work. */
   private static final int ROWS_A_UNIT = 4;
@@ -88,6 +91,7 @@ final class KeyIndex {
   private int keptOnDisk = 1;
   private long now;
   private long reviewAt;
+  private long filtersUntil;
   private long workDone;
 
   KeyIndex(Scratch scratch) {
@@ -154,6 +158,14 @@ final class KeyIndex {
         Math.max(
             entry.wantedUntil, now + (age < keptEpochs ? Math.min(age, keptEpochs - age) : age));
     return entry.segment;
+  }
+
+  /** Notes that the keys which are sought in a segment will be sought up to an epoch too. */
+  void noteWindow(Segment segment, long last) {
+    long epochs = segment.to() - segment.from() + 1;
+    if (segment.size() > 0 && (last - segment.to()) / epochs > 2 * FEW_SEGMENTS) {
+      filtersUntil = now + FILTERED_EPOCHS;
+    }
   }
 
   private @Nullable Entry entryOf(long epoch) {
@@ -286,7 +298,7 @@ final class KeyIndex {
   }
 
   private @Nullable SegmentFilter filterFor(int rows) {
-    if (onDisk.size() < FEW_ON_DISK) {
+    if (now >= filtersUntil || onDisk.size() < FEW_SEGMENTS) {
       return null;
     } else if (filter == null || !filter.takes(rows)) {
       filter = SegmentFilter.create(rows, scratch);

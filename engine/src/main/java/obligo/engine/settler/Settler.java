@@ -450,6 +450,9 @@ public final class Settler implements Answerer {
       for (Segment segment = nextSegment(batch);
           segment != null && workDone() < limit && batch.unsent() < limits.matches();
           segment = nextSegment(batch)) {
+        if (batch instanceof KeyedBatch) {
+          index.noteWindow(segment, Math.min(batch.lastEpoch(), live.through()));
+        }
         workDone += batch.lookUp(segment, limits.matches());
       }
       workDone += 1L + batch.unsent();

@@ -109,9 +109,9 @@ public final class FileScratch implements Scratch, AutoCloseable {
     List.copyOf(files).forEach(Mapped::release);
   }
 
-  /** Each step is one to one, so a change of any one word changes the result. */
-  private static long mix(long check, long word) {
-    return Long.rotateLeft((check ^ word) * ODD, Integer.SIZE - 1);
+  /** A check is the sum of these. Each is one to one, so a change of any one word changes it. */
+  private static long mix(long word, int place) {
+    return Long.rotateLeft(word * ODD, Byte.SIZE * place + place);
   }
 
   /** Writes words to a file as lines. */
@@ -131,7 +131,7 @@ public final class FileScratch implements Scratch, AutoCloseable {
     @Override
     public void accept(long word) {
       buffer.putLong(word);
-      check = mix(check, word);
+      check += mix(word, words);
       if (++words == WORDS_A_LINE) {
         buffer.putLong(check);
         check = salt + ++line;
@@ -210,8 +210,8 @@ public final class FileScratch implements Scratch, AutoCloseable {
 
     private long checkOf(long number) {
       long check = salt + number;
-      for (long word : words) {
-        check = mix(check, word);
+      for (int place = 0; place < WORDS_A_LINE; place++) {
+        check += mix(words[place], place);
       }
       return check;
     }
