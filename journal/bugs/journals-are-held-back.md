@@ -1,5 +1,7 @@
 # Journals are held back
 
-**Still open.** A long look-back keeps its whole length in the journals of all nodes, also of those that it does not read. Under the new core with `journal: local`, they all keep every epoch since the oldest open instance too. They also grow while a settler stores obligations more slowly than their owner makes them, which [reached 7 GB](../the-figures-for-days.md#the-run-of-100-million); no test shows that. A disk that fills refuses events. On the new core, `status` names the owner that journals are kept for, and why (`DiskRoomTest`). A way round: size the disks for it; replicate the journals.
+**Fixed**, by [claims on each journal](../trimming-each-journal.md). One low watermark for the whole cluster let a silent node, or a rule that looked far back at one node, keep every journal from being trimmed.
 
-[Making every rule durable](../every-rule-durable.md#not-built) has the background.
+A journal still grows while a node that can read it is away, since that node's saved or unsent events may ask about any epoch since it left. It also grows while a settler stores obligations more slowly than their owner makes them, which [reached 7 GB](../the-figures-for-days.md#the-run-of-100-million). A disk that fills refuses events, and `status` names the owner that journals are kept for (`DiskRoomTest`).
+
+**Tests.** `JournalClaimsTest`, and `DurablePathTest.aLongLookBackHoldsBackOnlyTheJournalThatItReads`.

@@ -3,6 +3,11 @@ package obligo.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Map;
+import java.util.TreeMap;
+import obligo.model.PerNode;
+import obligo.language.LookBacks;
+import obligo.language.Shortfalls;
 import java.util.List;
 import java.util.Optional;
 import obligo.control.ControlRecord.Confirmed;
@@ -102,6 +107,20 @@ class GoldenControlLogTest {
     assertThat(RuleVersion.readOptional(new ByteReader(terms.toByteArray())))
         .extracting(RuleVersion::isAdopted)
         .isEqualTo(true);
+  }
+
+  @Test
+  void soIsAChangeThatWaitsForAShortJournal() {
+    var wait = new Shortfalls.Wait(700, 900);
+    var shortfalls =
+        new Shortfalls(
+            new PerNode(1, _ -> 30, 800), new Shortfalls.Wait(5, 0), new TreeMap<>(Map.of(0, wait)));
+    var lookBacks = new LookBacks(800, 0, new TreeMap<>(), shortfalls);
+    byte[] change =
+        GOLDEN.sample("shortfalls", () -> Samples.amendmentTo("second").bytesWith(lookBacks));
+
+    assertThat(Samples.FIRST.extend(1_000, 1_005, change).version(2).starts().of(0))
+        .isEqualTo(1_700);
   }
 
   @Test

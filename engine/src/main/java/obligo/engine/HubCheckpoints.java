@@ -2,8 +2,8 @@ package obligo.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import obligo.model.PerNode;
 import java.util.Arrays;
-import java.util.function.LongConsumer;
 import obligo.engine.global.GlobalOwner;
 import obligo.engine.late.LateMatches;
 import obligo.formats.ByteWriter;
@@ -20,11 +20,14 @@ final class HubCheckpoints {
   /** A large checkpoint is logged less often. */
   private static final int MOST_BYTES_AN_EPOCH = 1024;
 
-  private record Saving(long newsStamp, long lowWatermark) {}
+  /** A low watermark that is no more checkpoints behind than this will do for all journals. */
+  private static final int CHECKPOINTS_OF_SLACK = 4;
+
+  private record Saving(long newsStamp, long lowWatermark, PerNode claims) {}
 
   private final MonitorContext context;
   private final VerdictProducer producer;
-  private final LongConsumer announceLowWatermark;
+  private final Membership membership;
   private @Nullable LateMatches late;
   private @Nullable Saving saving;
   private byte[] last = new byte[0];
@@ -33,10 +36,10 @@ final class HubCheckpoints {
   private long announced;
 
   HubCheckpoints(
-      MonitorContext context, VerdictProducer producer, LongConsumer announceLowWatermark) {
+      MonitorContext context, VerdictProducer producer, Membership membership) {
     this.context = context;
     this.producer = producer;
-    this.announceLowWatermark = announceLowWatermark;
+    this.membership = membership;
   }
 
   long lowWatermark() {
@@ -63,7 +66,8 @@ final class HubCheckpoints {
     }
     if (saving != null && producer.logged(saving.newsStamp())) {
       announced = saving.lowWatermark();
-      announceLowWatermark.accept(announced);
+      membership.setLowWatermark(context.self().participant(), announced);
+      membership.claim(saving.claims(), CHECKPOINTS_OF_SLACK * context.checkpointEpochs());
       saving = null;
     }
   }
@@ -78,6 +82,6 @@ final class HubCheckpoints {
       last = out.toByteArray();
       producer.saveCheckpoint(last);
     }
-    return new Saving(producer.newsStamp(), lowWatermark);
+    return new Saving(producer.newsStamp(), lowWatermark, owner.claims());
   }
 }

@@ -98,14 +98,14 @@ public final class HubMonitor implements Monitor {
             context.planCache(),
             (version, plan) -> {
               int[] nodes = layout.nodesOf(self, plan.ruleSet().topology());
-              membership.admit(nodes, plan.ruleSet().topology().members("all").orElseThrow());
+              membership.admit(nodes, plan);
               IntStream.of(nodes).forEach(logServer::admit);
               router.addPlan(plan);
               sessions.addPlan(plan);
               sessions.add(() -> context.planCache().vocabularyOf(version));
             });
     checkpoints =
-        new HubCheckpoints(context, producer, epoch -> membership.setLowWatermark(self, epoch));
+        new HubCheckpoints(context, producer, membership);
   }
 
   /** See {@link VerdictLogServer#startCold}. */

@@ -1,7 +1,7 @@
 package obligo.engine;
 
 /**
- * An owner's low watermark. No journal of the cluster is trimmed past it.
+ * An owner's low watermark: it needs no earlier epoch of any journal.
  *
  * @param why what the epochs are needed for, in words for an operator
  */

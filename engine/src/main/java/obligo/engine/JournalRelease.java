@@ -1,5 +1,7 @@
 package obligo.engine;
 
+import obligo.engine.rules.Plans;
+import obligo.model.PerNode;
 import java.util.function.Supplier;
 import obligo.engine.settler.Settler;
 import obligo.formats.Format;
@@ -11,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lets a node's journal drop what nobody can ask about. The owner's low watermark is announced only
  * once the log has the verdicts that raised it. The hubs send back the least of all, and the
- * journal is released to that only once a checkpoint has the states as they were then.
+ * least of the {@link JournalClaims} on this journal. Either suffices, and the journal is released
+ * to the later one once a checkpoint has the states as they were then.
  */
 final class JournalRelease {
   /** A checkpoint of up to this size is saved at every review. */
@@ -19,15 +22,21 @@ final class JournalRelease {
 
   private static final int CHECKPOINTS_IN_A_JOURNAL = 4;
 
-  private record Unlogged(JournalNeed need, long newsStamp) {}
+  /** What a successor of this owner could ask about, of any journal and of each. */
+  record Needs(JournalNeed ofAny, PerNode claims) {}
+
+  private record Unlogged(Needs needs, long newsStamp) {}
 
   private final MonitorContext context;
   private final SavedEpochs journal;
   private final VerdictProducer producer;
   private final Settler settler;
+  private final Plans plans;
   private @Nullable Unlogged unlogged;
   private JournalNeed announced = JournalNeed.AT_THE_START;
+  private PerNode claims = PerNode.everywhere(0);
   private long ofTheCluster;
+  private long claimedByOthers;
   private long checkpointed;
   private long reviewAtEpoch;
   private long reviewAtMs;
@@ -39,12 +48,13 @@ final class JournalRelease {
   private boolean hasTheOldCores;
 
   JournalRelease(
-      MonitorContext context, SavedEpochs journal, VerdictProducer producer, Settler settler) {
+      MonitorContext context, SavedEpochs journal, VerdictProducer producer, Settler settler, Plans plans) {
     this.context = context;
     this.journal = journal;
     this.producer = producer;
     this.settler = settler;
     hasTheOldCores = journal.checkpoint().filter(Format.CHECKPOINT::isFormatOf).isPresent();
+    this.plans = plans;
   }
 
   /** The low watermark that the hub may be told. */
@@ -60,8 +70,16 @@ final class JournalRelease {
     ofTheCluster = lowWatermark;
   }
 
-  /** {@code needed} gives the first epoch that a successor of this owner could ask about. */
-  void step(Supplier<JournalNeed> needed, long nowMs) {
+  /** The claims that the hub may be told. */
+  PerNode claims() {
+    return claims;
+  }
+
+  void noteClaims(PerNode ofOthers) {
+    claimedByOthers = ofOthers.of(context.self().participant());
+  }
+
+  void step(Supplier<Needs> needed, long nowMs) {
     if (journal.next() >= reviewAtEpoch || nowMs >= reviewAtMs) {
       reviewAtEpoch = journal.next() + context.checkpointEpochs();
       reviewAtMs =
@@ -74,7 +92,8 @@ final class JournalRelease {
       checkpoint();
     }
     if (unlogged != null && producer.logged(unlogged.newsStamp())) {
-      announced = unlogged.need();
+      announced = unlogged.needs().ofAny();
+      claims = unlogged.needs().claims();
       unlogged = null;
     }
   }
@@ -83,8 +102,20 @@ final class JournalRelease {
     return settler.hasUnnotedStates() && !hasTheOldCores;
   }
 
+  /**
+   * Its own claim keeps an open journal from passing the notice of a version that it does not know,
+   * whose rules may look further back. A closed one has no such claim, and does not grow.
+   */
+  private long firstNeeded() {
+    long ofAll = Math.min(lowWatermark(), ofTheCluster);
+    int self = context.self().participant();
+    return journal.closed()
+        ? ofAll
+        : Math.max(ofAll, plans.firstReadFrom(Math.min(claims.of(self), claimedByOthers), self));
+  }
+
   private void checkpoint() {
-    long needed = Math.min(lowWatermark(), ofTheCluster);
+    long needed = firstNeeded();
     long keepFrom = Math.min(needed, journal.next());
     boolean isDue = isWorthACheckpoint(keepFrom) || mustNoteStates();
     awaitsSettler = isDue && !settler.prepareCheckpoint(keepFrom);

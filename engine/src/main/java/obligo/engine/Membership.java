@@ -1,7 +1,8 @@
 package obligo.engine;
 
+import obligo.planner.Plan;
+import obligo.model.PerNode;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -16,8 +17,8 @@ import obligo.protocol.Notice.LowWatermark;
 /**
  * What a hub passes on about the participants: who serves each, so that even a peer with nothing to
  * say notices a restart; the last epoch that any node has ended; and the low watermark, the first
- * epoch that any owner can still ask about. A hub tells other hubs of its own partition, and its
- * nodes of all.
+ * epoch that any owner can still ask about. While that lags, it also passes on the {@link
+ * JournalClaims}. A hub tells other hubs of its own partition, and its nodes of all.
  */
 final class Membership {
   private static final int CALL_EVERY_MS = 5_000;
@@ -33,6 +34,9 @@ final class Membership {
   /** By participant. One that has not been heard from may need everything. */
   private final long[] lowWatermarks;
 
+  private final JournalClaims claims = new JournalClaims();
+  private final long[] toldOfNodes;
+  private PerNode toldClaims = PerNode.everywhere(0);
   private LowWatermark ofPartition = new LowWatermark(0);
   private LowWatermark ofCluster = ofPartition;
   private Ended endedHere = new Ended(-1, false);
@@ -47,14 +51,16 @@ final class Membership {
         IntStream.range(layout.nodes(), layout.participants()).filter(hub -> hub != self).toArray();
     ownNodes = layout.nodesOf(self);
     lowWatermarks = new long[layout.capacity()];
+    toldOfNodes = new long[layout.capacity()];
   }
 
   /**
-   * Takes the nodes of a version. No journal is trimmed until each that it lists has said what it
+   * Takes the nodes of a version. The low watermark waits until each that it lists has said what it
    * needs. One that no version has listed has no instances, and so needs nothing.
    */
-  void admit(int[] nodes, List<Integer> listedNow) {
-    listedNow.forEach(listed::set);
+  void admit(int[] nodes, Plan plan) {
+    plan.ruleSet().topology().members("all").orElseThrow().forEach(listed::set);
+    claims.addPlan(plan);
     if (nodes.length > ownNodes.length) {
       int known = ownNodes.length;
       ownNodes = nodes;
@@ -82,6 +88,7 @@ final class Membership {
     switch (notice) {
       case Lease lease -> learn(lease, nowMs);
       case LowWatermark(long epoch) -> setLowWatermark(peer, epoch);
+      case Notice.Claims(PerNode epochs) -> claims.take(peer, epochs);
       case Ended news -> {
         ended = merged(ended, news);
         if (isOwn(peer) && !merged(endedHere, news).equals(endedHere)) {
@@ -130,6 +137,30 @@ final class Membership {
   }
 
   /**
+   * Takes this hub's own claims, and passes on everybody's if they could free more than so many
+   * epochs beyond the low watermark.
+   */
+  void claim(PerNode own, long slackEpochs) {
+    claims.take(self, own);
+    if (own.rest() - ofCluster.epoch() <= slackEpochs) {
+      return;
+    }
+    PerNode here = claims.ofPartition(self, ownNodes);
+    if (!here.equals(toldClaims)) {
+      tellHubs(new Notice.Claims(here));
+    }
+    toldClaims = here;
+    PerNode all = claims.ofCluster(here, otherHubs);
+    for (int node : ownNodes) {
+      long epoch = all.of(node);
+      if (leases.containsKey(node) && epoch > Math.max(ofCluster.epoch(), toldOfNodes[node])) {
+        toldOfNodes[node] = epoch;
+        sessions.notify(node, new Notice.Claims(PerNode.everywhere(epoch)));
+      }
+    }
+  }
+
+  /**
    * Writes to every other hub now and then. A new hub's greeting may have reached only a deposed
    * one, which answered it; the two that lead would not find that out while both were silent.
    */
@@ -148,6 +179,8 @@ final class Membership {
           .forEach(lease -> sessions.notify(peer, lease));
       sessions.notify(peer, isOwn(peer) ? ofCluster : ofPartition);
       sessions.notify(peer, isOwn(peer) ? ended : endedHere);
+      toldOfNodes[peer] = 0;
+      toldClaims = isOwn(peer) ? toldClaims : PerNode.everywhere(0);
     }
   }
 

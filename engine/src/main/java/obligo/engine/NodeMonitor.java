@@ -1,5 +1,7 @@
 package obligo.engine;
 
+import java.util.stream.IntStream;
+import obligo.model.PerNode;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -84,6 +86,7 @@ public final class NodeMonitor implements Monitor {
   private @Nullable EventOwner owner;
   private Notice.@Nullable Ended toldEnded;
   private long toldLowWatermark;
+  private PerNode toldClaims = PerNode.everywhere(0);
   private long plannedBefore = Epochs.FOREVER;
   private Schema schema;
   private List<Long> bookmark = List.of();
@@ -140,7 +143,7 @@ public final class NodeMonitor implements Monitor {
               sessions.add(() -> cache.vocabularyOf(version));
             });
     transport = sessions.transport();
-    release = new JournalRelease(context, journal, producer, settler);
+    release = new JournalRelease(context, journal, producer, settler, plans);
   }
 
   @Override
@@ -274,12 +277,13 @@ public final class NodeMonitor implements Monitor {
   }
 
   /** Any release would replace the old core's checkpoint, so none comes while that is needed. */
-  private JournalNeed need(EventOwner leased, DurablePath lasting) {
-    long ofTheHeap = leased.lowWatermark();
+  private JournalRelease.Needs need(EventOwner leased, DurablePath lasting) {
+    long toJudge = leased.firstToJudge();
+    long ofTheHeap = toJudge == Epochs.FOREVER ? toJudge : plans.firstReadFrom(toJudge);
     long first = Math.min(ofTheHeap, lasting.lowWatermark());
     long inheritedEnd = plans.inherited().end();
     if (inheritedEnd > 0 && first <= plans.firstReadFrom(inheritedEnd - 1)) {
-      return new JournalNeed(0, "the instances that it took over from the old core");
+      return new JournalRelease.Needs(new JournalNeed(0, "the instances that it took over from the old core"), PerNode.everywhere(0));
     }
     plans.inherited().forget();
     String why;
@@ -293,7 +297,21 @@ public final class NodeMonitor implements Monitor {
     } else {
       why = "its next epoch";
     }
-    return new JournalNeed(first, why + plans.lookBackInWords(first));
+    return new JournalRelease.Needs(
+        new JournalNeed(first, why + plans.lookBackInWords(first)),
+        evenedOut(lasting.claims(), toJudge));
+  }
+
+  /** Claims that are only a little behind the heap's are told as one, which takes a few bytes. */
+  private PerNode evenedOut(PerNode ofTheStore, long ofTheHeap) {
+    long usual = Math.min(ofTheHeap, ofTheStore.rest());
+    long farBehind = Math.min(usual, journal.next()) - 2 * durability.ageEpochs();
+    long least =
+        IntStream.range(0, ofTheStore.count())
+            .mapToLong(ofTheStore::of)
+            .filter(epoch -> epoch >= farBehind)
+            .reduce(usual, Math::min);
+    return ofTheStore.combine(PerNode.everywhere(least), Math::min);
   }
 
   private void tellTheHub() {
@@ -307,6 +325,10 @@ public final class NodeMonitor implements Monitor {
     if (toldLowWatermark != release.lowWatermark()) {
       toldLowWatermark = release.lowWatermark();
       sessions.notify(hub, new Notice.LowWatermark(toldLowWatermark));
+    }
+    if (!toldClaims.equals(release.claims())) {
+      toldClaims = release.claims();
+      sessions.notify(hub, new Notice.Claims(toldClaims));
     }
   }
 
@@ -477,6 +499,7 @@ public final class NodeMonitor implements Monitor {
         case Notice.Lease lease ->
             transport.meet(lease.participant(), lease.fencingToken(), lease.replica(), nowMs);
         case Notice.LowWatermark low -> release.noteCluster(low.epoch());
+        case Notice.Claims claims -> release.noteClaims(claims.epochs());
         case Notice.Ended _ -> {}
       }
     }
@@ -498,6 +521,7 @@ public final class NodeMonitor implements Monitor {
         producer.resendNow();
         toldEnded = null;
         toldLowWatermark = 0;
+        toldClaims = PerNode.everywhere(0);
       }
     }
 

@@ -1,5 +1,6 @@
 package obligo.language;
 
+import obligo.model.PerNode;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -19,14 +20,19 @@ import obligo.model.Epochs;
  * @param before the most of any rule of the version before
  * @param ofVersion the most of the rules that the whole version waits for
  * @param ofRules by number, those that may have to wait by themselves
+ * @param shortfalls the further waits for journals that keep less than {@code before}
  */
-public record LookBacks(long before, long ofVersion, SortedMap<Integer, Long> ofRules) {
+public record LookBacks(
+    long before, long ofVersion, SortedMap<Integer, Long> ofRules, Shortfalls shortfalls) {
   /** A minute, at the usual pace. */
   public static final long LONG_WAIT_EPOCHS = 600;
 
   /** Nothing waits. A change of format level 1 has this, since its version started late instead. */
   public static final LookBacks NONE =
-      new LookBacks(Epochs.FOREVER, 0, Collections.emptySortedMap());
+      new LookBacks(Epochs.FOREVER, 0, Collections.emptySortedMap(), Shortfalls.NONE);
+
+  /** No look-back is so long. From format level 9 on, it says that shortfalls come first. */
+  private static final long HAS_SHORTFALLS = Epochs.FOREVER + 1;
 
   /**
    * A new rule that must wait long does so by itself. The whole version waits for any other: for a
@@ -38,7 +44,7 @@ public record LookBacks(long before, long ofVersion, SortedMap<Integer, Long> of
    * @param ofNext the same for the next rule set
    */
   public static LookBacks between(
-      Rulebook.Version base, long[] ofBase, RuleSet next, long[] ofNext) {
+      Rulebook.Version base, long[] ofBase, RuleSet next, long[] ofNext, Shortfalls shortfalls) {
     List<Rule> oldRules = base.ruleSet().rules();
     Map<String, Integer> oldNumbers = new HashMap<>();
     oldRules.forEach(rule -> oldNumbers.put(rule.name(), oldNumbers.size()));
@@ -64,17 +70,17 @@ public record LookBacks(long before, long ofVersion, SortedMap<Integer, Long> of
         ofRules.put(number, ofNext[number]);
       }
     }
-    return new LookBacks(before, ofVersion, ofRules);
+    return new LookBacks(before, ofVersion, ofRules, shortfalls);
   }
 
   /** How many epochs further back the new rules read than the old. */
   public long extra() {
-    return Math.max(0, ofRules.values().stream().reduce(ofVersion, Math::max) - before);
+    return Math.max(shortfalls.extra(), ofRules.values().stream().reduce(ofVersion, Math::max) - before);
   }
 
   /** The first epoch of the version after the base, if every owner knows it by the notice. */
   public long startAfter(Rulebook.Version base, long notice) {
-    return RuleStarts.firstEpoch(keptFrom(base, notice), ofVersion, notice);
+    return RuleStarts.firstEpoch(keptFrom(base, notice), ofVersion, shortfalls.ofVersion().endAfter(notice));
   }
 
   /** Until the notice, journals may have kept only what the base reads. */
@@ -82,17 +88,34 @@ public record LookBacks(long before, long ofVersion, SortedMap<Integer, Long> of
     return Math.max(base.starts().keptFrom(), notice - before);
   }
 
+  /** The same for each journal. */
+  PerNode keptFromByNode(Rulebook.Version base, long notice) {
+    return base.starts()
+        .keptFromByNode()
+        .combine(
+            shortfalls.before(), (first, kept) -> Math.max(first, notice - Math.min(kept, before)));
+  }
+
   static LookBacks read(ByteReader in) {
-    long before = in.readAtMost(Epochs.FOREVER);
+    long before = in.readAtMost(HAS_SHORTFALLS);
+    Shortfalls shortfalls = Shortfalls.NONE;
+    if (before == HAS_SHORTFALLS) {
+      shortfalls = Shortfalls.read(in);
+      before = in.readAtMost(Epochs.FOREVER);
+    }
     long ofVersion = in.readAtMost(Epochs.FOREVER);
     SortedMap<Integer, Long> ofRules = new TreeMap<>();
     for (int left = in.readCount(); left > 0; left--) {
       ofRules.put(in.readInt(), in.readAtMost(Epochs.FOREVER));
     }
-    return new LookBacks(before, ofVersion, ofRules);
+    return new LookBacks(before, ofVersion, ofRules, shortfalls);
   }
 
   void write(ByteWriter out) {
+    if (!shortfalls.equals(Shortfalls.NONE)) {
+      out.writeVarint(HAS_SHORTFALLS);
+      shortfalls.write(out);
+    }
     out.writeVarint(before);
     out.writeVarint(ofVersion);
     out.writeVarint(ofRules.size());

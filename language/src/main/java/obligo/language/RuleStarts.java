@@ -1,15 +1,19 @@
 package obligo.language;
 
+import java.util.TreeMap;
+import java.util.SortedMap;
+import obligo.model.PerNode;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import obligo.model.Epochs;
 
 /** The first epoch in which each rule of a version has instances: see {@link LookBacks}. */
 public final class RuleStarts {
-  static final RuleStarts OF_THE_FIRST_VERSION = new RuleStarts(0, 0, LookBacks.NONE);
+  static final RuleStarts OF_THE_FIRST_VERSION = new RuleStarts();
 
   private final long versionStart;
   private final long keptFrom;
+  private final PerNode keptFromByNode;
 
   /** The rules that may start after the version, in ascending order, and where they do. */
   private final int[] rules;
@@ -17,14 +21,31 @@ public final class RuleStarts {
   private final long[] starts;
   private final long lastStart;
 
-  RuleStarts(long versionStart, long keptFrom, LookBacks lookBacks) {
+  private RuleStarts() {
+    versionStart = 0;
+    keptFrom = 0;
+    keptFromByNode = PerNode.everywhere(0);
+    rules = new int[0];
+    starts = new long[0];
+    lastStart = 0;
+  }
+
+  RuleStarts(long notice, long versionStart, Rulebook.Version base, LookBacks lookBacks) {
     this.versionStart = versionStart;
-    this.keptFrom = keptFrom;
-    rules = lookBacks.ofRules().keySet().stream().mapToInt(Integer::intValue).toArray();
-    starts =
-        lookBacks.ofRules().values().stream()
-            .mapToLong(lookBack -> firstEpoch(keptFrom, lookBack, versionStart))
-            .toArray();
+    keptFrom = lookBacks.keptFrom(base, notice);
+    keptFromByNode = lookBacks.keptFromByNode(base, notice);
+    SortedMap<Integer, Long> late = new TreeMap<>();
+    lookBacks
+        .ofRules()
+        .forEach((rule, lookBack) -> late.put(rule, firstEpoch(keptFrom, lookBack, versionStart)));
+    lookBacks
+        .shortfalls()
+        .ofRules()
+        .forEach(
+            (rule, wait) ->
+                late.merge(rule, Math.max(versionStart, wait.endAfter(notice)), Math::max));
+    rules = late.keySet().stream().mapToInt(Integer::intValue).toArray();
+    starts = late.values().stream().mapToLong(Long::longValue).toArray();
     lastStart = Arrays.stream(starts).max().orElse(versionStart);
   }
 
@@ -48,6 +69,11 @@ public final class RuleStarts {
   /** No instance of this version reads an earlier epoch, and journals may have dropped those. */
   public long keptFrom() {
     return keptFrom;
+  }
+
+  /** The same for each journal. None is before {@link #keptFrom}. */
+  PerNode keptFromByNode() {
+    return keptFromByNode;
   }
 
   static long firstEpoch(long keptFrom, long lookBack, long atLeast) {

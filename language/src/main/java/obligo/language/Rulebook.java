@@ -102,8 +102,7 @@ public record Rulebook(List<Version> versions) {
     Revision revision = RevisionCodec.read(change);
     Deferred<RuleSet> next = Amendment.outcomeOf(revision, change, this::compileAll);
     long id = idAfter(versions.getLast().id(), notice, start, change);
-    long keptFrom = revision.lookBacks().keptFrom(versions.getLast(), notice);
-    var starts = new RuleStarts(start, keptFrom, revision.lookBacks());
+    var starts = new RuleStarts(notice, start, versions.getLast(), revision.lookBacks());
     Version version =
         new Version(
             version() + 1,

@@ -1,5 +1,7 @@
 package obligo.protocol;
 
+import obligo.model.PerNode;
+
 /** What nodes and hubs tell each other besides obligations. Each is told again in a new session. */
 public sealed interface Notice extends Frame {
   /** Which monitor serves a participant now. */
@@ -10,4 +12,10 @@ public sealed interface Notice extends Frame {
 
   /** The first epoch that the owners whom the sender speaks for can still ask about. */
   record LowWatermark(long epoch) implements Notice {}
+
+  /**
+   * For each journal, the first epoch whose instances may still read it, among the owners whom the
+   * sender speaks for. Their look-backs are not taken off.
+   */
+  record Claims(PerNode epochs) implements Notice {}
 }

@@ -4,6 +4,7 @@ import static obligo.model.Epochs.FOREVER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import obligo.model.PerNode;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,6 +77,7 @@ class GoldenFramesTest {
         new Notice.Lease(5, 9, 2),
         new Notice.Ended(-1, true),
         new Notice.LowWatermark(FOREVER),
+        new Notice.Claims(new PerNode(3, node -> node < 2 ? 7 : FOREVER, 40)),
         new Lasting.Resume(
             new Lasting.Cursor(77, new InstanceId(17, 2, 1), Frontier.NOTHING), null),
         new Lasting.Resumed(false, 78),

@@ -205,7 +205,7 @@ record StatusText(ClusterStatus status, boolean all) {
 
   private void journals(StringBuilder out) {
     List<ClusterStatus.KeptFor> needs = status.journalsKeptFor();
-    out.append(needs.isEmpty() ? "" : "\nAll journals are kept for:\n");
+    out.append(needs.isEmpty() ? "" : "\nJournals are kept for:\n");
     int shown = all ? needs.size() : Math.min(NEEDS_TO_SHOW, needs.size());
     for (ClusterStatus.KeptFor need : needs.subList(0, shown)) {
       String from = need.fromEpoch() == null ? "" : ", from epoch " + need.fromEpoch();

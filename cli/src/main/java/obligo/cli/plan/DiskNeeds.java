@@ -92,7 +92,7 @@ public final class DiskNeeds {
               .map(index -> index.type().name())
               .collect(joining(", "));
       lines.add(
-          "every node's journal keeps its last "
+          "each journal that it reads keeps its last "
               + Durations.text(lookBack * epochMillis)
               + (filed.isEmpty()
                   ? ""

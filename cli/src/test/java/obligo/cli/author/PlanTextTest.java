@@ -80,7 +80,7 @@ class PlanTextTest {
     eventually[0,5] reply(id == q.id, size * 2 > q.size) at b   | the key q.id, with q.size
     some[0,5] x: ask(id == q.id) at b then eventually[0,5] reply(tag == x.tag) at x.peer     | asks +for each event found, its peer about reply
     some[0,36000] x: ask(id == q.id) at b then eventually[0,5] reply(tag == x.tag) at x.peer | reads +36005 epochs ahead
-    once[0,1d] reply(id == q.id) at b                           | disk +every node's journal keeps its last 1d
+    once[0,1d] reply(id == q.id) at b                           | disk +each journal that it reads keeps its last 1d
     always not reply(id == q.id) at b                           | disk .* 7.3 GB a day
     """)
   void everyFormOfTheLanguageIsPriced(String expect, String price) {

@@ -134,7 +134,7 @@ class StatusTextTest {
             false, List.of(), List.of(), List.of(), List.of(), Map.of(), List.of(), needs);
 
     assertThat(new StatusText(status, false).text())
-        .contains("All journals are kept for:\n  a, from epoch 7: its open instances\n");
+        .contains("Journals are kept for:\n  a, from epoch 7: its open instances\n");
   }
 
   private static Node node(String name, boolean silent) {

@@ -227,14 +227,13 @@ public final class EventOwner {
     return paths.awaitsAnAbsentNode();
   }
 
-  /** The first epoch that a successor could ask about, once the log has all that is decided. */
-  public long lowWatermark() {
+  /** The first epoch whose instances a successor could judge, once the log has what is decided. */
+  public long firstToJudge() {
     boolean startsNoMore = journal.closed() && pending.firstUndeclared() >= journal.next();
     long first =
         Math.min(paths.firstOpenEpoch(), startsNoMore ? Epochs.FOREVER : pending.firstUndeclared());
     first = Math.min(first, nextToRecover < firstOwnEpoch ? nextToRecover : Epochs.FOREVER);
-    first = Math.min(first, Math.min(epochOf(recovering), epochOf(declared)));
-    return first == Epochs.FOREVER ? first : plans.firstReadFrom(first);
+    return Math.min(first, Math.min(epochOf(recovering), epochOf(declared)));
   }
 
   private static long epochOf(@Nullable Owed owed) {

@@ -1,5 +1,6 @@
 package obligo.engine.durable;
 
+import obligo.model.PerNode;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
@@ -117,6 +118,7 @@ public final class DurablePath implements Handover {
   private InstanceId endOfSaved;
   private long handedOver;
   private long lowWatermark;
+  private PerNode claims;
   private long stampOfTheCut = NO_CUT;
   private long cutAtMs;
   private int cutsSinceAWholeOne;
@@ -163,6 +165,7 @@ public final class DurablePath implements Handover {
     handedOver = saved;
     endOfSaved = order.end();
     lowWatermark = order.firstAsked();
+    claims = order.claims(0, sources);
   }
 
   /**
@@ -352,6 +355,18 @@ public final class DurablePath implements Handover {
 
   /** The first epoch that a successor could ask about for the instances that are handed over. */
   public long lowWatermark() {
+    long oldest = firstToCopyAgain();
+    return oldest == Epochs.FOREVER
+        ? lowWatermark
+        : Math.min(lowWatermark, context.plans().firstReadFrom(oldest));
+  }
+
+  /** The same for each journal, but without the look-backs. */
+  public PerNode claims() {
+    return claims.combine(PerNode.everywhere(firstToCopyAgain()), Math::min);
+  }
+
+  private long firstToCopyAgain() {
     ShelvedSet shelved = producer.shelved();
     long oldest = Math.min(pending.firstPendingFrom(0), shelved.firstEpoch());
     if (context.durability().isReplicated()) {
@@ -359,9 +374,7 @@ public final class DurablePath implements Handover {
       oldest =
           handedOver < shelved.end() ? Math.max(handedOver, shelved.firstEpoch()) : Epochs.FOREVER;
     }
-    return oldest == Epochs.FOREVER
-        ? lowWatermark
-        : Math.min(lowWatermark, context.plans().firstReadFrom(oldest));
+    return oldest;
   }
 
   public long workDone() {
@@ -409,6 +422,7 @@ public final class DurablePath implements Handover {
     sources.all().forEach(each -> each.heard().noteCut(isWhole));
     order.write(oldest, sources);
     long firstOwed = order.firstAsked();
+    PerNode claimed = order.claims(oldest, sources);
     intake.write(oldest);
     copier.write();
     audit.write(copied);
@@ -420,6 +434,7 @@ public final class DurablePath implements Handover {
           saved = copied;
           endOfSaved = end;
           lowWatermark = firstOwed;
+          claims = claimed;
           overlapping.add(new Saved(copied, end, nowMs + handOverWithinMs));
         });
     if (isWhole) {

@@ -2,6 +2,10 @@ package obligo.engine.global;
 
 import static obligo.model.Epochs.FOREVER;
 
+import obligo.engine.rules.JournalReach;
+import java.util.Arrays;
+import obligo.model.Topology;
+import obligo.model.PerNode;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -265,6 +269,20 @@ public final class GlobalOwner {
       firstRead = Math.min(firstRead, rule.firstAsked());
     }
     return firstRead;
+  }
+
+  /** For each journal, the first epoch that is needed by what {@link #save} has just written. */
+  public PerNode claims() {
+    Topology topology = plans.version(plans.rulebook().version()).ruleSet().topology();
+    long[] epochs = new long[topology.nodes().size()];
+    Arrays.fill(epochs, pending.next());
+    for (GlobalRule rule : rules.values()) {
+      long first = rule.firstAsked();
+      Plans.allLookups(rule.rule())
+          .flatMap(lookup -> JournalReach.nodesOf(rule.rule(), lookup.place(), topology).stream())
+          .forEach(node -> epochs[node] = Math.clamp(first, 0, epochs[node]));
+    }
+    return new PerNode(epochs.length, node -> epochs[node], pending.next());
   }
 
   /** Reads what {@link #save} wrote, before the first {@link #progress}. */

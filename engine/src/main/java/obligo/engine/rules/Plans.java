@@ -1,5 +1,8 @@
 package obligo.engine.rules;
 
+import java.util.function.IntToLongFunction;
+import obligo.language.Shortfalls;
+import obligo.model.PerNode;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -35,6 +38,9 @@ public final class Plans {
 
   private final LongArrayList lookBacks = new LongArrayList();
 
+  /** For each version, how far back each journal is kept. */
+  private final List<PerNode> keptByNode = new ArrayList<>();
+
   /** For each version, the name of the rule that has its longest look-back. */
   private final List<String> furthestBack = new ArrayList<>();
 
@@ -53,9 +59,17 @@ public final class Plans {
 
   /** A change with its look-backs. Throws {@link obligo.model.BadInput} if it has no plan. */
   public static Proposal propose(Rulebook.Version base, Amendment change) {
-    long[] before = lookBacksOf(PlanCache.compile(base.ruleSet()));
-    long[] after = lookBacksOf(PlanCache.compile(change.next()));
-    var both = LookBacks.between(base, before, change.next(), after);
+    Plan before = PlanCache.compile(base.ruleSet());
+    Plan after = PlanCache.compile(change.next());
+    var shortfalls =
+        Shortfalls.between(
+            base,
+            JournalReach.keptFor(before),
+            rule -> JournalReach.lookBacksOf(before.rule(rule), base.ruleSet().topology()),
+            change.next(),
+            rule -> JournalReach.lookBacksOf(after.rule(rule), change.next().topology()));
+    var both =
+        LookBacks.between(base, lookBacksOf(before), change.next(), lookBacksOf(after), shortfalls);
     return new Proposal(base.number(), change.bytesWith(both), both, Epochs.FOREVER);
   }
 
@@ -116,6 +130,7 @@ public final class Plans {
       long longest = Arrays.stream(ofRules).max().orElse(0);
       int rule = LongArrayList.wrap(ofRules).indexOf(longest);
       lookBacks.add(longest);
+      keptByNode.add(JournalReach.keptFor(plan));
       furthestBack.add(rule < 0 ? "" : plan.rules().get(rule).source().name());
       listener.accept(rulebook.version(lookBacks.size()), plan);
     }
@@ -163,11 +178,20 @@ public final class Plans {
 
   /** The earliest epoch that an instance of this epoch, or of a later one, can read. */
   public long firstReadFrom(long epoch) {
+    return firstReadFrom(epoch, lookBacks::getLong);
+  }
+
+  /** The same, of one node's journal. */
+  public long firstReadFrom(long epoch, int node) {
+    return firstReadFrom(epoch, index -> keptByNode.get(index).of(node));
+  }
+
+  private long firstReadFrom(long epoch, IntToLongFunction lookBackAtIndex) {
     long first = epoch;
     for (int number = rulebook.inForceAt(epoch).number(); number <= lookBacks.size(); number++) {
       long keptFrom = rulebook.version(number).starts().keptFrom();
       long start = Math.max(epoch, rulebook.version(number).start());
-      first = Math.min(first, Math.max(keptFrom, start - lookBacks.getLong(number - 1)));
+      first = Math.min(first, Math.max(keptFrom, start - lookBackAtIndex.applyAsLong(number - 1)));
     }
     return Math.max(0, first);
   }

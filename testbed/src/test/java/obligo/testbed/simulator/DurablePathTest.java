@@ -28,7 +28,6 @@ import obligo.engine.durable.owner.StoredSearch;
 import obligo.engine.durable.rows.Durability;
 import obligo.formats.Format;
 import obligo.golden.Golden;
-import obligo.golden.KnownBug;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
 import obligo.model.Batch;
@@ -935,7 +934,6 @@ class DurablePathTest {
   }
 
   @Test
-  @KnownBug(value = "journals held back", fails = "to be greater than: 130L")
   void aLongLookBackHoldsBackOnlyTheJournalThatItReads() {
     VirtualCluster cluster =
         start("rule r on h: hold at a expect not once[1,9000] hold(id == h.id) at here", 0);
@@ -946,7 +944,6 @@ class DurablePathTest {
   }
 
   @Test
-  @KnownBug(value = "journals held back", fails = "to be greater than: 130L")
   void anOpenInstanceHoldsBackOnlyTheLocalJournalsThatItReads() {
     hasLocalJournals = true;
     VirtualCluster cluster =

@@ -1,5 +1,8 @@
 package obligo.engine.durable.owner;
 
+import java.util.stream.IntStream;
+import java.util.Arrays;
+import obligo.model.PerNode;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -271,12 +274,32 @@ public final class AskedSources {
     return first;
   }
 
-  /** Steps may still follow a closed node's last instance, so this is never {@code FOREVER}. */
+  /** The same for each journal, but without the look-backs. */
+  PerNode claims() {
+    int count = all().stream().flatMapToInt(each -> IntStream.of(each.nodes())).max().orElse(-1);
+    long[] epochs = new long[count + 1];
+    Arrays.fill(epochs, Epochs.FOREVER);
+    for (AskedSource asked : all()) {
+      long first =
+          Math.min(epochOf(asked.heard().firstIncomplete()), asked.heard().firstOwedEpoch());
+      for (int node : asked.nodes()) {
+        epochs[node] = Math.min(epochs[node], first);
+      }
+    }
+    return new PerNode(epochs.length, node -> epochs[node], Epochs.FOREVER);
+  }
+
   private long firstReadFrom(InstanceId instance) {
+    long epoch = epochOf(instance);
+    return epoch == Epochs.MAX ? epoch : context.plans().firstReadFrom(epoch);
+  }
+
+  /** Steps may still follow a closed node's last instance, so this is never {@code FOREVER}. */
+  private long epochOf(InstanceId instance) {
     long last = context.journal().next() - 1;
     return context.journal().closed() && !instance.isBefore(StepOrder.afterInstancesOf(last))
         ? Epochs.MAX
-        : context.plans().firstReadFrom(instance.epoch());
+        : instance.epoch();
   }
 
   public boolean haveAnsweredBefore(InstanceId end) {

@@ -1,5 +1,9 @@
 package obligo.engine.durable.owner;
 
+import obligo.language.Trigger;
+import java.util.HashMap;
+import java.util.Map;
+import obligo.model.PerNode;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.NavigableMap;
@@ -39,6 +43,7 @@ public final class StepOrder {
   private final NavigableMap<Long, InstanceId> unanswered = new TreeMap<>();
 
   private final Int2LongMap reachOfVersions = new Int2LongOpenHashMap();
+  private final Map<Integer, Boolean> haveSteps = new HashMap<>();
   private InstanceId next = InstanceId.firstOf(0);
   private long firstOwed;
 
@@ -134,6 +139,30 @@ public final class StepOrder {
   /** The first epoch that a successor could ask about, with the store as it was at the last cut. */
   public long firstAsked() {
     return firstOwed < Epochs.FOREVER ? Math.min(released, firstOwed) : Epochs.FOREVER;
+  }
+
+  /** The same for each journal, without the look-backs. A step may yet ask any that it can. */
+  public PerNode claims(long oldest, AskedSources sources) {
+    Plans plans = context.plans();
+    boolean mayStep =
+        !unanswered.isEmpty()
+            || IntStream.rangeClosed(
+                    plans.rulebook().inForceAt(oldest).number(), plans.rulebook().version())
+                .anyMatch(
+                    version ->
+                        haveSteps.computeIfAbsent(version, _ -> hasSteps(plans.version(version))));
+    return sources
+        .claims()
+        .combine(PerNode.everywhere(mayStep ? firstAsked() : Epochs.FOREVER), Math::min);
+  }
+
+  private boolean hasSteps(Plan plan) {
+    return plan.rules().stream()
+        .anyMatch(
+            rule ->
+                !rule.steps().isEmpty()
+                    && rule.source().trigger() instanceof Trigger.OnEvent on
+                    && on.place().members().contains(context.node()));
   }
 
   private void write(ByteWriter out) {
