@@ -64,7 +64,7 @@ public final class Abandonments {
     if (version.number() >= newest) {
       return false;
     }
-    String name = version.ruleSet().rules().get(rule).name();
+    String name = version.ruleName(rule);
     for (Rulebook.Version asking : abandonedBy.getOrDefault(name, List.of())) {
       if (lastEpochOf(version, rule) < asking.start() && covers.test(asking.circumstances())) {
         return true;
@@ -75,11 +75,11 @@ public final class Abandonments {
 
   /** The last epoch before a rule is changed or removed, or else {@code FOREVER}. */
   public long lastEpochOf(Rulebook.Version version, int number) {
-    Rule rule = version.ruleSet().rules().get(number);
+    String name = version.ruleName(number);
     for (Rulebook.Version later :
         rulebook.versions().subList(version.number(), rulebook.version())) {
       String[] names = ended.computeIfAbsent(later.number(), this::endedBy);
-      if (Arrays.binarySearch(names, rule.name()) >= 0) {
+      if (Arrays.binarySearch(names, name) >= 0) {
         return later.start() - 1;
       }
     }
@@ -94,7 +94,7 @@ public final class Abandonments {
               Rule successor = successors.get(rule.name());
               return successor == null || !successor.meansTheSameAs(rule);
             })
-        .map(Rule::name)
+        .map(rule -> rule.name().intern())
         .sorted()
         .toArray(String[]::new);
   }

@@ -6,13 +6,11 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import obligo.formats.TopologyJson;
 import obligo.language.compiler.Compilation;
 import obligo.language.compiler.Declarations;
 import obligo.language.compiler.ThousandsSeparators;
 import obligo.model.BadInput;
-import obligo.model.Deferred;
 import obligo.model.Topology;
 
 /**
@@ -23,7 +21,7 @@ import obligo.model.Topology;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Amendment(RuleSet next, Difference difference, byte[] bytes) {
-  private record Known(byte[] bytes, WeakReference<Deferred<RuleSet>> ruleSet) {}
+  private record Known(byte[] bytes, WeakReference<CompiledVersion> ruleSet) {}
 
   /** The replicas and monitors of a process share one compilation, and the memory that it takes. */
   private static final List<Known> KNOWN = new ArrayList<>();
@@ -89,16 +87,16 @@ public record Amendment(RuleSet next, Difference difference, byte[] bytes) {
    * The rule set that a change, read from these bytes, makes of its base. This is quick: it
    * compiles nothing yet.
    */
-  static Deferred<RuleSet> outcomeOf(Revision revision, byte[] bytes, Supplier<RuleSet> base) {
+  static CompiledVersion outcomeOf(Revision revision, byte[] bytes, CompiledVersion base) {
     synchronized (KNOWN) {
       KNOWN.removeIf(known -> known.ruleSet.refersTo(null));
       for (Known known : KNOWN) {
-        Deferred<RuleSet> shared = known.ruleSet.get();
+        CompiledVersion shared = known.ruleSet.get();
         if (shared != null && Arrays.equals(known.bytes, bytes)) {
           return shared;
         }
       }
-      var ruleSet = new Deferred<>(() -> revision.applyTo(base.get()));
+      var ruleSet = new CompiledVersion(base, revision);
       KNOWN.add(new Known(bytes.clone(), new WeakReference<>(ruleSet)));
       return ruleSet;
     }

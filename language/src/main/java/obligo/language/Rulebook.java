@@ -39,7 +39,7 @@ public record Rulebook(List<Version> versions) {
       long id,
       long notice,
       long start,
-      Deferred<RuleSet> compilation,
+      CompiledVersion compilation,
       List<String> abandoned,
       boolean isAdopted,
       RuleStarts starts,
@@ -50,9 +50,17 @@ public record Rulebook(List<Version> versions) {
       return Math.min(circumstances.present(), start);
     }
 
-    /** This may take a while before the start, so only a spare thread should ask then. */
+    /**
+     * This may take a while before the start, so only a spare thread should ask then. So it may for
+     * an old version that nothing has held on to, whose rules are then new objects.
+     */
     public RuleSet ruleSet() {
-      return compilation.get();
+      return compilation.ruleSet();
+    }
+
+    /** This takes a while only if the version has never been compiled. */
+    public RuleSetSummary summary() {
+      return compilation.summary();
     }
 
     /**
@@ -60,14 +68,14 @@ public record Rulebook(List<Version> versions) {
      * since a late event may have happened while they were in force. It compiles the version.
      */
     public List<String> ruleNames() {
-      return Stream.concat(ruleSet().rules().stream().map(Rule::name), removed.get().stream())
+      return Stream.concat(summary().rules().stream(), removed.get().stream())
           .toList();
     }
 
     /** One of the {@link #ruleNames}. */
     public String ruleName(int number) {
-      List<Rule> own = ruleSet().rules();
-      return number < own.size() ? own.get(number).name() : removed.get().get(number - own.size());
+      List<String> own = summary().rules();
+      return number < own.size() ? own.get(number) : removed.get().get(number - own.size());
     }
   }
 
@@ -79,7 +87,7 @@ public record Rulebook(List<Version> versions) {
                 0,
                 0,
                 0,
-                Deferred.of(first),
+                new CompiledVersion(first),
                 List.of(),
                 false,
                 RuleStarts.OF_THE_FIRST_VERSION,
@@ -100,7 +108,7 @@ public record Rulebook(List<Version> versions) {
   /** The same for a version that may be {@linkplain Version#isAdopted adopted}. */
   public Rulebook extend(long notice, long start, byte[] change, boolean isAdopted) {
     Revision revision = RevisionCodec.read(change);
-    Deferred<RuleSet> next = Amendment.outcomeOf(revision, change, this::compileAll);
+    CompiledVersion next = Amendment.outcomeOf(revision, change, versions.getLast().compilation());
     long id = idAfter(versions.getLast().id(), notice, start, change);
     var starts = new RuleStarts(notice, start, versions.getLast(), revision.lookBacks());
     Version version =
@@ -114,7 +122,7 @@ public record Rulebook(List<Version> versions) {
             isAdopted,
             starts,
             revision.circumstances(),
-            new Deferred<>(() -> removedIn(next.get())));
+            new Deferred<>(() -> removedIn(next.summary())));
     return new Rulebook(Stream.concat(versions.stream(), Stream.of(version)).toList());
   }
 
@@ -156,7 +164,7 @@ public record Rulebook(List<Version> versions) {
    */
   private boolean hasListed(String node) {
     return versions.reversed().stream()
-        .map(version -> version.ruleSet().topology())
+        .map(version -> version.summary().topology())
         .takeWhile(topology -> topology.number(node).isPresent())
         .anyMatch(topology -> topology.members(node).isPresent());
   }
@@ -171,9 +179,9 @@ public record Rulebook(List<Version> versions) {
     Map<String, Long> starts = new HashMap<>();
     for (Version version : versions) {
       version
-          .ruleSet()
+          .summary()
           .states()
-          .forEach(state -> starts.putIfAbsent(state.name(), version.statesFrom()));
+          .forEach(state -> starts.putIfAbsent(state, version.statesFrom()));
     }
     version(1).ruleSet().states().forEach(state -> starts.remove(state.name()));
     return starts;
@@ -211,38 +219,27 @@ public record Rulebook(List<Version> versions) {
     }
   }
 
-  /** Oldest first, so that a long history needs no deep recursion. Returns the newest. */
-  private RuleSet compileAll() {
-    versions.forEach(Version::ruleSet);
-    return versions.getLast().ruleSet();
-  }
-
   /** For the version after this book's last. The order is part of the verdict log's format. */
-  private List<String> removedIn(RuleSet next) {
-    versions.forEach(version -> version.removed().get()); // Oldest first, as in compileAll.
+  private List<String> removedIn(RuleSetSummary next) {
+    // Oldest first, so that a long history needs no deep recursion.
+    versions.forEach(version -> version.removed().get());
     Version last = versions.getLast();
-    Set<String> kept = next.rulesByName().keySet();
+    Set<String> kept = Set.copyOf(next.rules());
     // A rule may have lost its event before it was removed.
     var everTriggered = new Deferred<>(this::namesOfRulesOfEvents);
+    Set<String> global = Set.copyOf(last.summary().globalRules());
     return Stream.concat(
             last.removed().get().stream().filter(name -> !kept.contains(name)),
-            last.ruleSet().rules().stream()
-                .filter(rule -> !kept.contains(rule.name()))
-                .filter(rule -> isOfAnEvent(rule) || everTriggered.get().contains(rule.name()))
-                .map(Rule::name))
+            last.summary().rules().stream()
+                .filter(name -> !kept.contains(name))
+                .filter(name -> !global.contains(name) || everTriggered.get().contains(name)))
         .toList();
   }
 
   private Set<String> namesOfRulesOfEvents() {
     return versions.stream()
-        .flatMap(version -> version.ruleSet().rules().stream())
-        .filter(Rulebook::isOfAnEvent)
-        .map(Rule::name)
+        .flatMap(version -> version.summary().rulesOfEvents())
         .collect(Collectors.toSet());
-  }
-
-  private static boolean isOfAnEvent(Rule rule) {
-    return rule.trigger() instanceof Trigger.OnEvent;
   }
 
   /** The events that every version has. */

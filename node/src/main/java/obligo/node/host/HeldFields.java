@@ -51,7 +51,7 @@ public final class HeldFields implements Admission.AddedFields {
 
   private Optional<Schema> heldIn(long epoch) {
     if (schemas.isEmpty()) {
-      rulebook.versions().forEach(version -> add(version.ruleSet().schema()));
+      rulebook.versions().forEach(version -> add(version.summary().schema()));
       add(ofTheRequest);
     }
     return noted.steps().reversed().stream()

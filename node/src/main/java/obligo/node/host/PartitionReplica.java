@@ -14,7 +14,6 @@ import obligo.engine.Monitor;
 import obligo.engine.heap.HeapShare;
 import obligo.engine.heap.ProcessHeap;
 import obligo.language.Rulebook;
-import obligo.language.Trigger;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Settings;
 import obligo.node.report.Activity;
@@ -228,9 +227,8 @@ public final class PartitionReplica extends Replica {
   @Override
   boolean judgesEpochs() {
     return log.rulebook().versions().stream()
-        .flatMap(version -> version.ruleSet().rules().stream())
-        .filter(rule -> !(rule.trigger() instanceof Trigger.OnEvent))
-        .anyMatch(rule -> cluster.layout().ownerOfGlobalRule(rule.name()) == address.participant());
+        .flatMap(version -> version.summary().globalRules().stream())
+        .anyMatch(rule -> cluster.layout().ownerOfGlobalRule(rule) == address.participant());
   }
 
   public LogGrowth growth() {

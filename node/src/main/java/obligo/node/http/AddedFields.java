@@ -126,7 +126,7 @@ record AddedFields(
   private long savedEverywhereFrom(Rule rule, RuleSet rules, Map<Integer, KnownFields> notes) {
     Set<Long> enough =
         rulebook.versions().stream()
-            .map(version -> version.ruleSet().schema())
+            .map(version -> version.summary().schema())
             .filter(schema -> !FieldsRead.includeOneAddedAfter(schema, rule))
             .map(AddedTypes::digestOfFields)
             .collect(Collectors.toSet());

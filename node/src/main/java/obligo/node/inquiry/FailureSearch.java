@@ -1,5 +1,6 @@
 package obligo.node.inquiry;
 
+import obligo.language.Decidability;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,7 +24,6 @@ import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
-import obligo.node.watch.Decidability;
 import obligo.storage.LogPartition;
 import obligo.storage.VerdictProbe;
 import org.jspecify.annotations.Nullable;

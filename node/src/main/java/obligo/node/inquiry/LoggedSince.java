@@ -1,9 +1,9 @@
 package obligo.node.inquiry;
 
+import obligo.language.Decidability;
 import java.util.IdentityHashMap;
 import java.util.function.BooleanSupplier;
 import obligo.language.Rule;
-import obligo.node.watch.Decidability;
 import obligo.storage.LogPartition;
 
 /**
@@ -16,17 +16,20 @@ final class LoggedSince {
 
   private final long from;
   private final long floor;
+  private final long longestWindow;
   private final IdentityHashMap<Rule, Long> windows = new IdentityHashMap<>();
 
   LoggedSince(LogPartition log, long from, long recent, BooleanSupplier mayGoOn) {
     this.from = from;
     long byEpochs = LogScan.firstReaching(log, from, mayGoOn);
     floor = Math.min(recent, byEpochs);
-    if (LogScan.firstReaching(log, from - JUST_BEFORE_EPOCHS, mayGoOn) >= byEpochs) {
-      log.rulebook().versions().stream()
-          .flatMap(version -> version.ruleSet().rules().stream())
-          .forEach(rule -> windows.computeIfAbsent(rule, it -> Decidability.horizon(it.formula())));
-    }
+    boolean isInDoubt = LogScan.firstReaching(log, from - JUST_BEFORE_EPOCHS, mayGoOn) >= byEpochs;
+    longestWindow =
+        isInDoubt
+            ? log.rulebook().versions().stream()
+                .mapToLong(version -> version.summary().longestHorizon())
+                .reduce(0, Math::max)
+            : 0;
   }
 
   /** Every verdict from this number on was. */
@@ -36,11 +39,12 @@ final class LoggedSince {
 
   /** The oldest epoch that {@link #mayInclude} accepts. */
   long oldestInDoubt() {
-    return Math.max(0, from - windows.values().stream().reduce(0L, Math::max));
+    return Math.max(0, from - longestWindow);
   }
 
   /** Whether a verdict before the floor may have been. */
   boolean mayInclude(Rule rule, long epoch) {
-    return windows.getOrDefault(rule, 0L) >= from - epoch;
+    return longestWindow >= from - epoch
+ && windows.computeIfAbsent(rule, it -> Decidability.horizon(it.formula())) >= from - epoch;
   }
 }

@@ -33,7 +33,7 @@ public record RuleVersions(int version, List<Version> versions) {
           .mapToObj(
               rule ->
                   new LateRule(
-                      version.ruleSet().rules().get(rule).name(),
+                      version.ruleName(rule),
                       offset.external(version.starts().of(rule))))
           .toList();
     }
@@ -48,7 +48,7 @@ public record RuleVersions(int version, List<Version> versions) {
                     new Version(
                         each.number(),
                         offset.external(each.start()),
-                        each.ruleSet().rules().size(),
+                        each.summary().rules().size(),
                         each.abandoned(),
                         LateRule.allOf(each, offset),
                         offset.external(each.statesFrom())))

@@ -217,12 +217,12 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
   }
 
   private VerdictFrame.Version frameOf(Rulebook.Version version) {
-    List<String> nodes = version.ruleSet().topology().nodes();
+    List<String> nodes = version.summary().topology().nodes();
     return new VerdictFrame.Version(
         version.number(),
         cluster.offset().external(version.start()),
         version.ruleNames(),
-        version.ruleSet().schema(),
+        version.summary().schema(),
         nodes.size() > cluster.layout().nodes() ? nodes : List.of());
   }
 }

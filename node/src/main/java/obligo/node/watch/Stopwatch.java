@@ -1,5 +1,6 @@
 package obligo.node.watch;
 
+import obligo.language.Decidability;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Arrays;

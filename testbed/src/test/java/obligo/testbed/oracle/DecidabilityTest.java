@@ -2,6 +2,7 @@ package obligo.testbed.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import obligo.language.Decidability;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -9,7 +10,6 @@ import obligo.language.RuleSet;
 import obligo.language.Rules;
 import obligo.model.Topology;
 import obligo.model.Verdict;
-import obligo.node.watch.Decidability;
 import org.junit.jupiter.api.Test;
 
 /** The console's delay rests on knowing, from a rule alone, when some verdicts were decidable. */

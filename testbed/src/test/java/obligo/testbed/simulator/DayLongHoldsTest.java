@@ -34,19 +34,21 @@ class DayLongHoldsTest {
   /** With a twentieth of that heap, which pending sets would fill in a third of the time. */
   @Test
   void oneInEachEpochLeavesTheLogRoomForOtherRules() {
-    run(LOG_HEAP_BYTES / 20);
+    run(RULES, NODES.size(), EPOCHS);
   }
 
-  private static void run(long logHeapBytes) {
-    run(logHeapBytes, EPOCHS);
+  /** Only a silence can keep the instances of a short rule open for hours. */
+  @Test
+  void soDoesOneThatWaitsForASilentNode() {
+    run(RULES.replace("864000] capture(id == h.id) at here", "30] capture(id == h.id) at n4"), 4, EPOCHS / 2);
   }
 
-  private static void run(long logHeapBytes, int epochs) {
+  private static void run(String rules, int sendingNodes, int epochs) {
     var heaps =
         new Conditions() {
           @Override
           public Budget budget() {
-            return Budget.forHeap(logHeapBytes);
+            return Budget.forHeap(LOG_HEAP_BYTES / 20);
           }
 
           @Override
@@ -57,7 +59,7 @@ class DayLongHoldsTest {
     long[] newest = {-1};
     var plan =
         new VirtualCluster.Plan(
-            Rules.compile(RULES, new Topology(NODES, Map.of())),
+            Rules.compile(rules, new Topology(NODES, Map.of())),
             new Layout(Collections.nCopies(NODES.size(), 0), 1),
             Tuning.DEFAULT,
             1,
@@ -71,7 +73,7 @@ class DayLongHoldsTest {
     cluster.start();
 
     for (int epoch = 0; epoch <= epochs; epoch++) {
-      for (int node = 0; node < NODES.size(); node++) {
+      for (int node = 0; node < sendingNodes; node++) {
         cluster.save(
             node, Batch.sealed(epoch, List.of(new Event(0, new long[] {epoch}, Event.NO_TEXTS))));
       }

@@ -9,7 +9,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntFunction;
-import obligo.golden.KnownBug;
 import obligo.language.Rulebook;
 import obligo.model.Event;
 import obligo.model.Verdict;
@@ -28,6 +27,7 @@ class OldVersionsTest {
     ONE_RULE_CHANGES,
     ALL_RULES_CHANGE,
     ABSENCE,
+    ABSENCE_WHILE_ALL_CHANGE,
     OPEN_INSTANCE
   }
 
@@ -42,12 +42,16 @@ class OldVersionsTest {
   }
 
   @Test
+  void andUnderRulesThatWereCollected() throws Exception {
+    runAlone(Case.ABSENCE_WHILE_ALL_CHANGE);
+  }
+
+  @Test
   void aVersionWithAnOpenInstanceKeepsItsTriggers() throws Exception {
     runAlone(Case.OPEN_INSTANCE);
   }
 
   @Test
-  @KnownBug(value = "H63", fails = "bytes for each rule and version")
   void rulesThatWereChangedAreNotKeptForEver() throws Exception {
     runAlone(Case.ALL_RULES_CHANGE);
   }
@@ -56,7 +60,8 @@ class OldVersionsTest {
     switch (Case.valueOf(args[0])) {
       case ONE_RULE_CHANGES -> assertLittleIsKept(version -> rules(version, 0));
       case ALL_RULES_CHANGE -> assertLittleIsKept(version -> rules(version, version));
-      case ABSENCE -> catchUp();
+      case ABSENCE -> catchUp(version -> rules(version, 0));
+      case ABSENCE_WHILE_ALL_CHANGE -> catchUp(version -> rules(version, version));
       case OPEN_INSTANCE -> keepAnInstanceOpen();
     }
   }
@@ -86,12 +91,12 @@ class OldVersionsTest {
     assertThat(kept / CHANGES / RULES).as("bytes for each rule and version").isLessThan(80);
   }
 
-  private static void catchUp() {
-    var cluster = new RestorableCluster(rules(1, 0));
+  private static void catchUp(IntFunction<String> rulesOfVersion) {
+    var cluster = new RestorableCluster(rulesOfVersion.apply(1));
     cluster.trade(10);
     cluster.rest();
     cluster.virtual.leader(1).orElseThrow().stop();
-    change(cluster, version -> rules(version, 0));
+    change(cluster, rulesOfVersion);
     var _ = liveBytes();
 
     cluster.restart(1);

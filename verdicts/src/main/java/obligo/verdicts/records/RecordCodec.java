@@ -308,7 +308,7 @@ public final class RecordCodec {
       int index = (int) coder.raw(INT_BITS, each.index());
       int rule = (int) coder.raw(INT_BITS, each.rule());
       Rulebook.Version version = pending.rulebook().inForceAt(Math.max(0, epoch));
-      if (epoch < 0 || rule >= version.ruleSet().rules().size() + version.removed().get().size()) {
+      if (epoch < 0 || rule >= version.summary().rules().size() + version.removed().get().size()) {
         throw new BadInput("it has a verdict of a rule that there never was");
       }
       var failure = new Decisions.Failure(0, Verdict.MET, null);

@@ -1,12 +1,10 @@
-package obligo.node.watch;
+package obligo.language;
 
 import static obligo.model.Epochs.FOREVER;
 
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
-import obligo.language.Comparison;
-import obligo.language.Formula;
 import obligo.model.Verdict;
 
 /**
