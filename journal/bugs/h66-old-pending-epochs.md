@@ -1,6 +1,6 @@
 # H66: one day-long hold in each epoch filled the log
 
-**Still open.** The log keeps every open instance in its heap, except the [lasting ones](../mechanisms/durable-path.md#which-instances) of the new core. If all 50 nodes of a partition with 3 GiB leave one other open in every epoch, it is full after about 14 hours, and no rule of theirs gets new verdicts until some are decided. A way round: give the log more heap or more partitions.
+**Fixed**, since there is one core. The instances of long rules leave the log's heap for its shelf, and so do those of short rules that wait for a silent node. No other instance of a node stays open for over about a minute. `DayLongHoldsTest` runs both kinds for over an hour in a two-hundredth of a default heap. A hub's instances are [H56](h56-scattered-instances-fill-the-log.md).
 
 ## The problem
 

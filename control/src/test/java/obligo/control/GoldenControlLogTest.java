@@ -3,13 +3,10 @@ package obligo.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Map;
-import java.util.TreeMap;
-import obligo.model.PerNode;
-import obligo.language.LookBacks;
-import obligo.language.Shortfalls;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import obligo.control.ControlRecord.Confirmed;
 import obligo.control.ControlRecord.Founded;
 import obligo.control.ControlRecord.GivenBack;
@@ -23,6 +20,9 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.golden.Golden;
+import obligo.language.LookBacks;
+import obligo.language.Shortfalls;
+import obligo.model.PerNode;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,7 +114,9 @@ class GoldenControlLogTest {
     var wait = new Shortfalls.Wait(700, 900);
     var shortfalls =
         new Shortfalls(
-            new PerNode(1, _ -> 30, 800), new Shortfalls.Wait(5, 0), new TreeMap<>(Map.of(0, wait)));
+            new PerNode(1, _ -> 30, 800),
+            new Shortfalls.Wait(5, 0),
+            new TreeMap<>(Map.of(0, wait)));
     var lookBacks = new LookBacks(800, 0, new TreeMap<>(), shortfalls);
     byte[] change =
         GOLDEN.sample("shortfalls", () -> Samples.amendmentTo("second").bytesWith(lookBacks));

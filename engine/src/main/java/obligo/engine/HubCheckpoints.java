@@ -2,12 +2,12 @@ package obligo.engine;
 
 import static java.util.Objects.requireNonNull;
 
-import obligo.model.PerNode;
 import java.util.Arrays;
 import obligo.engine.global.GlobalOwner;
 import obligo.engine.late.LateMatches;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
+import obligo.model.PerNode;
 import obligo.verdicts.VerdictProducer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +35,7 @@ final class HubCheckpoints {
   private long dueMs;
   private long announced;
 
-  HubCheckpoints(
-      MonitorContext context, VerdictProducer producer, Membership membership) {
+  HubCheckpoints(MonitorContext context, VerdictProducer producer, Membership membership) {
     this.context = context;
     this.producer = producer;
     this.membership = membership;

@@ -104,8 +104,7 @@ public final class HubMonitor implements Monitor {
               sessions.addPlan(plan);
               sessions.add(() -> context.planCache().vocabularyOf(version));
             });
-    checkpoints =
-        new HubCheckpoints(context, producer, membership);
+    checkpoints = new HubCheckpoints(context, producer, membership);
   }
 
   /** See {@link VerdictLogServer#startCold}. */

@@ -1,20 +1,20 @@
 package obligo.engine;
 
-import obligo.engine.rules.Plans;
-import obligo.model.PerNode;
 import java.util.function.Supplier;
+import obligo.engine.rules.Plans;
 import obligo.engine.settler.Settler;
 import obligo.formats.Format;
 import obligo.model.Epochs;
+import obligo.model.PerNode;
 import obligo.model.SavedEpochs;
 import obligo.verdicts.VerdictProducer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a node's journal drop what nobody can ask about. The owner's low watermark is announced only
- * once the log has the verdicts that raised it. The hubs send back the least of all, and the
- * least of the {@link JournalClaims} on this journal. Either suffices, and the journal is released
- * to the later one once a checkpoint has the states as they were then.
+ * once the log has the verdicts that raised it. The hubs send back the least of all, and the least
+ * of the {@link JournalClaims} on this journal. Either suffices, and the journal is released to the
+ * later one once a checkpoint has the states as they were then.
  */
 final class JournalRelease {
   /** A checkpoint of up to this size is saved at every review. */
@@ -48,7 +48,11 @@ final class JournalRelease {
   private boolean hasTheOldCores;
 
   JournalRelease(
-      MonitorContext context, SavedEpochs journal, VerdictProducer producer, Settler settler, Plans plans) {
+      MonitorContext context,
+      SavedEpochs journal,
+      VerdictProducer producer,
+      Settler settler,
+      Plans plans) {
     this.context = context;
     this.journal = journal;
     this.producer = producer;

@@ -1,7 +1,5 @@
 package obligo.engine;
 
-import obligo.planner.Plan;
-import obligo.model.PerNode;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
@@ -9,6 +7,8 @@ import java.util.stream.IntStream;
 import obligo.engine.session.Sessions;
 import obligo.model.Epochs;
 import obligo.model.Layout;
+import obligo.model.PerNode;
+import obligo.planner.Plan;
 import obligo.protocol.Notice;
 import obligo.protocol.Notice.Ended;
 import obligo.protocol.Notice.Lease;

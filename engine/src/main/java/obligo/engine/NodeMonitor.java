@@ -1,11 +1,10 @@
 package obligo.engine;
 
-import java.util.stream.IntStream;
-import obligo.model.PerNode;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import obligo.engine.catchup.EventOwner;
 import obligo.engine.durable.DurablePath;
 import obligo.engine.durable.rows.Durability;
@@ -30,6 +29,7 @@ import obligo.migration.OldStates;
 import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.Epochs;
+import obligo.model.PerNode;
 import obligo.model.SavedEpochs;
 import obligo.model.Schema;
 import obligo.model.TranslatedEpochs;
@@ -283,7 +283,9 @@ public final class NodeMonitor implements Monitor {
     long first = Math.min(ofTheHeap, lasting.lowWatermark());
     long inheritedEnd = plans.inherited().end();
     if (inheritedEnd > 0 && first <= plans.firstReadFrom(inheritedEnd - 1)) {
-      return new JournalRelease.Needs(new JournalNeed(0, "the instances that it took over from the old core"), PerNode.everywhere(0));
+      return new JournalRelease.Needs(
+          new JournalNeed(0, "the instances that it took over from the old core"),
+          PerNode.everywhere(0));
     }
     plans.inherited().forget();
     String why;

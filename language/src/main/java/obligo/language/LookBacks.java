@@ -1,6 +1,5 @@
 package obligo.language;
 
-import obligo.model.PerNode;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -11,6 +10,7 @@ import java.util.TreeMap;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.Epochs;
+import obligo.model.PerNode;
 
 /**
  * How many epochs before their own the instances on either side of a change can read. Journals keep
@@ -75,12 +75,14 @@ public record LookBacks(
 
   /** How many epochs further back the new rules read than the old. */
   public long extra() {
-    return Math.max(shortfalls.extra(), ofRules.values().stream().reduce(ofVersion, Math::max) - before);
+    return Math.max(
+        shortfalls.extra(), ofRules.values().stream().reduce(ofVersion, Math::max) - before);
   }
 
   /** The first epoch of the version after the base, if every owner knows it by the notice. */
   public long startAfter(Rulebook.Version base, long notice) {
-    return RuleStarts.firstEpoch(keptFrom(base, notice), ofVersion, shortfalls.ofVersion().endAfter(notice));
+    return RuleStarts.firstEpoch(
+        keptFrom(base, notice), ofVersion, shortfalls.ofVersion().endAfter(notice));
   }
 
   /** Until the notice, journals may have kept only what the base reads. */

@@ -1,7 +1,7 @@
 package obligo.language;
 
-import java.util.Set;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import obligo.model.Schema;
 import obligo.model.Topology;

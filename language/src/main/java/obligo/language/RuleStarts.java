@@ -1,11 +1,11 @@
 package obligo.language;
 
-import java.util.TreeMap;
-import java.util.SortedMap;
-import obligo.model.PerNode;
 import java.util.Arrays;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import obligo.model.Epochs;
+import obligo.model.PerNode;
 
 /** The first epoch in which each rule of a version has instances: see {@link LookBacks}. */
 public final class RuleStarts {

@@ -68,8 +68,7 @@ public record Rulebook(List<Version> versions) {
      * since a late event may have happened while they were in force. It compiles the version.
      */
     public List<String> ruleNames() {
-      return Stream.concat(summary().rules().stream(), removed.get().stream())
-          .toList();
+      return Stream.concat(summary().rules().stream(), removed.get().stream()).toList();
     }
 
     /** One of the {@link #ruleNames}. */
@@ -178,10 +177,7 @@ public record Rulebook(List<Version> versions) {
   public Map<String, Long> addedStates() {
     Map<String, Long> starts = new HashMap<>();
     for (Version version : versions) {
-      version
-          .summary()
-          .states()
-          .forEach(state -> starts.putIfAbsent(state, version.statesFrom()));
+      version.summary().states().forEach(state -> starts.putIfAbsent(state, version.statesFrom()));
     }
     version(1).ruleSet().states().forEach(state -> starts.remove(state.name()));
     return starts;

@@ -4,7 +4,6 @@ import static obligo.model.Epochs.FOREVER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import obligo.model.PerNode;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +14,7 @@ import obligo.golden.Mutations;
 import obligo.logic.Facts;
 import obligo.model.BadInput;
 import obligo.model.Layout;
+import obligo.model.PerNode;
 import obligo.planner.Need;
 import obligo.planner.QueryName;
 import obligo.planner.Values;

@@ -1,6 +1,5 @@
 package obligo.engine.durable;
 
-import obligo.model.PerNode;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
@@ -25,6 +24,7 @@ import obligo.engine.settler.Settler;
 import obligo.logic.Residual;
 import obligo.model.BadInput;
 import obligo.model.Epochs;
+import obligo.model.PerNode;
 import obligo.planner.RulePlan;
 import obligo.protocol.Answerer;
 import obligo.protocol.InstanceId;

@@ -2,10 +2,7 @@ package obligo.engine.global;
 
 import static obligo.model.Epochs.FOREVER;
 
-import obligo.engine.rules.JournalReach;
 import java.util.Arrays;
-import obligo.model.Topology;
-import obligo.model.PerNode;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +10,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
 import obligo.engine.owner.Waits;
+import obligo.engine.rules.JournalReach;
 import obligo.engine.rules.PlanCache;
 import obligo.engine.rules.Plans;
 import obligo.formats.ByteReader;
@@ -23,6 +21,8 @@ import obligo.logic.Formula;
 import obligo.logic.Residual;
 import obligo.migration.OldResiduals;
 import obligo.model.Layout;
+import obligo.model.PerNode;
+import obligo.model.Topology;
 import obligo.planner.Plan;
 import obligo.planner.ResidualCodec;
 import obligo.planner.RulePlan;

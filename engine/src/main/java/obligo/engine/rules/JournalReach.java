@@ -1,6 +1,5 @@
 package obligo.engine.rules;
 
-import obligo.model.Epochs;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -9,6 +8,7 @@ import java.util.Map;
 import obligo.language.LookBacks;
 import obligo.language.Place;
 import obligo.language.Trigger;
+import obligo.model.Epochs;
 import obligo.model.PerNode;
 import obligo.model.Topology;
 import obligo.planner.Plan;

@@ -1,8 +1,5 @@
 package obligo.engine.rules;
 
-import java.util.function.IntToLongFunction;
-import obligo.language.Shortfalls;
-import obligo.model.PerNode;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,15 +7,18 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import obligo.control.Proposal;
 import obligo.language.Abandonments;
 import obligo.language.Amendment;
 import obligo.language.LookBacks;
 import obligo.language.Rulebook;
+import obligo.language.Shortfalls;
 import obligo.language.Trigger;
 import obligo.migration.OldInstances;
 import obligo.model.Epochs;
+import obligo.model.PerNode;
 import obligo.model.Topology;
 import obligo.planner.Lookup;
 import obligo.planner.Plan;

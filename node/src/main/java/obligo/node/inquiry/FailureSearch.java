@@ -1,6 +1,5 @@
 package obligo.node.inquiry;
 
-import obligo.language.Decidability;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,6 +16,7 @@ import obligo.formats.EventJson;
 import obligo.formats.VerdictBlock;
 import obligo.formats.VerdictJson;
 import obligo.formats.Vocabulary;
+import obligo.language.Decidability;
 import obligo.language.Rule;
 import obligo.language.Rulebook;
 import obligo.model.EpochOffset;

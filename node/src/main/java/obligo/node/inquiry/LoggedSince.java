@@ -1,8 +1,8 @@
 package obligo.node.inquiry;
 
-import obligo.language.Decidability;
 import java.util.IdentityHashMap;
 import java.util.function.BooleanSupplier;
+import obligo.language.Decidability;
 import obligo.language.Rule;
 import obligo.storage.LogPartition;
 
@@ -45,6 +45,6 @@ final class LoggedSince {
   /** Whether a verdict before the floor may have been. */
   boolean mayInclude(Rule rule, long epoch) {
     return longestWindow >= from - epoch
- && windows.computeIfAbsent(rule, it -> Decidability.horizon(it.formula())) >= from - epoch;
+        && windows.computeIfAbsent(rule, it -> Decidability.horizon(it.formula())) >= from - epoch;
   }
 }

@@ -32,9 +32,7 @@ public record RuleVersions(int version, List<Version> versions) {
           .lateRules()
           .mapToObj(
               rule ->
-                  new LateRule(
-                      version.ruleName(rule),
-                      offset.external(version.starts().of(rule))))
+                  new LateRule(version.ruleName(rule), offset.external(version.starts().of(rule))))
           .toList();
     }
   }

@@ -1,6 +1,5 @@
 package obligo.node.watch;
 
-import obligo.language.Decidability;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -11,6 +10,7 @@ import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
+import obligo.language.Decidability;
 import obligo.language.Rule;
 import obligo.model.Verdict;
 import obligo.node.report.Activity.Percentiles;

@@ -2,10 +2,10 @@ package obligo.testbed.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import obligo.language.Decidability;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import obligo.language.Decidability;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
 import obligo.model.Topology;

@@ -40,7 +40,10 @@ class DayLongHoldsTest {
   /** Only a silence can keep the instances of a short rule open for hours. */
   @Test
   void soDoesOneThatWaitsForASilentNode() {
-    run(RULES.replace("864000] capture(id == h.id) at here", "30] capture(id == h.id) at n4"), 4, EPOCHS / 2);
+    run(
+        RULES.replace("864000] capture(id == h.id) at here", "30] capture(id == h.id) at n4"),
+        4,
+        EPOCHS / 2);
   }
 
   private static void run(String rules, int sendingNodes, int epochs) {

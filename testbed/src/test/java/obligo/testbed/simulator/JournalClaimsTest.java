@@ -89,8 +89,7 @@ class JournalClaimsTest {
     trade(20, NOBODY);
     cluster.virtual.leader(1).ifPresent(VirtualMonitor::stop);
     trade(150, 1);
-    long start =
-        cluster.change(PAID + "rule too on s: sale at t1 expect sale(id == s.id) at t0\n");
+    long start = cluster.change(PAID + "rule too on s: sale at t1 expect sale(id == s.id) at t0\n");
     if (restartsTheHub) {
       cluster.restartHub(1);
     }

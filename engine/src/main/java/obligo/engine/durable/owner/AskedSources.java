@@ -1,9 +1,7 @@
 package obligo.engine.durable.owner;
 
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import obligo.model.PerNode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -11,11 +9,13 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
 import obligo.engine.durable.rows.DurableContext;
 import obligo.engine.durable.rows.Progress;
 import obligo.engine.durable.rows.Source;
 import obligo.engine.durable.rows.Weight;
 import obligo.model.Epochs;
+import obligo.model.PerNode;
 import obligo.planner.Lookup;
 import obligo.planner.Need;
 import obligo.planner.Query;

@@ -1,11 +1,9 @@
 package obligo.engine.durable.owner;
 
-import obligo.language.Trigger;
-import java.util.HashMap;
-import java.util.Map;
-import obligo.model.PerNode;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -17,7 +15,9 @@ import obligo.engine.durable.rows.Progress;
 import obligo.engine.rules.Plans;
 import obligo.engine.rules.StepReach;
 import obligo.formats.ByteWriter;
+import obligo.language.Trigger;
 import obligo.model.Epochs;
+import obligo.model.PerNode;
 import obligo.planner.Plan;
 import obligo.protocol.InstanceId;
 
