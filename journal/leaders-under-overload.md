@@ -11,6 +11,7 @@ It shows on one machine too. `tools/measure-recovery RUN --nodes 12 --rate 60000
 | with all that is below | **0** | 8; 37 s | 14 s | 28 s |
 
 Memory stayed within 4% of its start. The changes were not measured apart.
+The fault check's `starve` then had two minutes of 40 busy loops on four cores, with the shorter wait for a frozen leader that is below. No term changed. But `status` sometimes said `no_leader`, since Ratis forgets a leader that is only slow. It now goes by the leader that is awaited.
 
 ## Telling a starved leader from a dead one
 
@@ -48,4 +49,30 @@ Warming up before serving was rejected: its sets would have two copies for a min
 
 A process that is asked to stop first hands over what it leads, to a warm seat if there is one.
 
+`tools/measure-recovery RUN --warm-up --nodes 4 --rate 40000` gave these worst delays, once each, with nine processes and their driver on four cores. A healthy second's was 0.33 s, and no verdict was wrong.
+
+| what happened | worst delay |
+| --- | --- |
+| the busiest node's process, or a hub's, is asked to stop | 1.1 s each |
+| the hub, or a quiet node, gets its lead back after warming up | 0.5 and 1.2 s |
+| a restarted process warms up on the same four cores | 1.1 s |
+| a process that leads two nodes is killed | 2.6 s |
+| every process is killed | on time after 53 s: 20 to start nine JVMs, 13 to elect, 20 to catch up |
+
+So the aims of 1 s for a planned restart and 45 s after a power cut were missed here. A handover itself takes 0.1 to 0.25 s, and the rest is the successor's replay. In that last row the processes that only follow were warming up too, and they now wait a minute. That was not measured again.
+Reading and planning 5,000 rules is 1.7 s of a start's processor time, and no part of it stands out.
+
 The log used to say "it heard no majority" of most handovers, since Ratis steps down a moment before it takes up the new term.
+
+## A machine that is cut off
+
+On 40 machines, the leads of one that was cut off moved within a second, but verdicts waited 4 s and more. Three things were changed, and none has been measured at that size.
+
+- A new monitor's lease needs the control log. If the lost machine led that too, each hub waited 2 s before it called another seat. It now does after 250 ms without an acknowledgement.
+- A hub that took over had to shake hands with most nodes. They now dial the standbys beforehand, one a second.
+- When a site returned, handshakes took 8.8 cores for 15 s. After an absence a link now stays on TCP for 15 to 60 s before it agrees on keys for datagrams.
+
+**Unexplained:** two nodes that were cut off together with their own hub gave no verdict for 19 s, though their leads moved at once. The fault check's `machine` makes that cut, and before these changes all was back in 3.5 s.
+`Backoff` repeats a large grant after 1, 2, 4 and 8 s, which would fit, but we found no reason for one to be lost. A monitor now logs a lease that took over a second.
+
+**Still failing:** `--scenario pause --sources http --nodes 4 --rate 200 --lean --seed 27000`, on four cores that were 100% busy, breaks `back-in-time` 201 times. It did 125 times at `dacec842`. The leaders were replaced after 1.3 to 2.6 s.

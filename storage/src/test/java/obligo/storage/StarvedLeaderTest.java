@@ -43,8 +43,10 @@ class StarvedLeaderTest {
 
     var stall = cluster.stall(0, /* hasPulse= */ true);
     Thread.sleep(LONG_SILENCE);
+    var known = cluster.at(1).status().leaderSeat();
     stall.complete(null);
 
+    assertThat(known).hasValue(0);
     feed(cluster, 2, 4);
     assertThat(cluster.termLed(0)).isEqualTo(term);
   }

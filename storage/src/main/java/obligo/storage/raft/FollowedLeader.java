@@ -25,16 +25,26 @@ final class FollowedLeader {
     return leader.term == term ? OptionalInt.of(leader.seat) : OptionalInt.empty();
   }
 
+  /** The same, unless it has been given up. */
+  OptionalInt awaitedIn(long term, long silenceNanos) {
+    Leader leader = last;
+    return isAwaited(leader, term, silenceNanos) ? OptionalInt.of(leader.seat) : OptionalInt.empty();
+  }
+
   /**
    * Whether the leader of that term should be waited for after such a silence. Finding out takes up
    * to {@link FailureDetector#probeTime}, and a no stands until the leader is heard again.
    */
   boolean isMerelySlow(long term, long silenceNanos) {
     Leader leader = last;
-    if (leader.isGone || leader.term != term || detector.isOverdue(leader.seat, silenceNanos)) {
+    if (!isAwaited(leader, term, silenceNanos)) {
       return false;
     }
     return detector.isThere(leader.seat, pulse -> pulse.termLed() == term) || !giveUpOn(leader);
+  }
+
+  private boolean isAwaited(Leader leader, long term, long silenceNanos) {
+    return !leader.isGone && leader.term == term && !detector.isOverdue(leader.seat, silenceNanos);
   }
 
   /** Returns false if it has been heard meanwhile. */

@@ -166,7 +166,7 @@ public final class Member implements AutoCloseable {
     return new ReplicaStatus(
         phase(),
         term(),
-        leader == null ? OptionalInt.empty() : OptionalInt.of(Peers.seatOf(leader)),
+        leader == null ? followed.awaitedIn(term(), silenceNanos()) : OptionalInt.of(Peers.seatOf(leader)),
         applied().getIndex());
   }
 
