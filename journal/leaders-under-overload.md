@@ -76,3 +76,16 @@ On 40 machines, the leads of one that was cut off moved within a second, but ver
 `Backoff` repeats a large grant after 1, 2, 4 and 8 s, which would fit, but we found no reason for one to be lost. A monitor now logs a lease that took over a second.
 
 **Still failing:** `--scenario pause --sources http --nodes 4 --rate 200 --lean --seed 27000`, on four cores that were 100% busy, breaks `back-in-time` 201 times. It did 125 times at `dacec842`. The leaders were replaced after 1.3 to 2.6 s.
+
+## The new scenarios
+
+Each ran once, with the seed 1, on four cores of a busy machine, and with processes that had not warmed up.
+
+| scenario | result |
+| --- | --- |
+| `machine` | held |
+| `roll` | held. No ledger waited over 0.8 s, and the slowest verdict took 3.2 s, while the rules kept changing |
+| `starve` | **failed** `on-time-again` and `undecided-in-time`, for 5,928 verdicts of the cluster's first 14 s, before the busy loops began. Fourteen cold processes and a stray measurement filled the cores. All else held, and in the spell after the overload no verdict waited over 0.6 s. It was not run again |
+
+**Not built:** a scenario with hundreds of nodes and slow commits. The check gives each process a host of its own, at most 245, and four cores cannot start so many.
+Overload was made with other programs beside a load that the cores could just take, and not by doubling the events. Throughput under it was not compared with the best.

@@ -28,7 +28,9 @@ final class FollowedLeader {
   /** The same, unless it has been given up. */
   OptionalInt awaitedIn(long term, long silenceNanos) {
     Leader leader = last;
-    return isAwaited(leader, term, silenceNanos) ? OptionalInt.of(leader.seat) : OptionalInt.empty();
+    return isAwaited(leader, term, silenceNanos)
+        ? OptionalInt.of(leader.seat)
+        : OptionalInt.empty();
   }
 
   /**

@@ -166,7 +166,9 @@ public final class Member implements AutoCloseable {
     return new ReplicaStatus(
         phase(),
         term(),
-        leader == null ? followed.awaitedIn(term(), silenceNanos()) : OptionalInt.of(Peers.seatOf(leader)),
+        leader == null
+            ? followed.awaitedIn(term(), silenceNanos())
+            : OptionalInt.of(Peers.seatOf(leader)),
         applied().getIndex());
   }
 
