@@ -13,6 +13,8 @@ It shows on one machine too. `tools/measure-recovery RUN --nodes 12 --rate 60000
 Memory stayed within 4% of its start. The changes were not measured apart.
 The fault check's `starve` then had two minutes of 40 busy loops on four cores, with the shorter wait for a frozen leader that is below. No term changed. But `status` sometimes said `no_leader`, since Ratis forgets a leader that is only slow. It now goes by the leader that is awaited.
 
+On 40 overloaded machines, another unseen workload had 113 elections before, and 3 at `51b18092`, which has other changes too. Why those three were held was not looked into.
+
 ## Telling a starved leader from a dead one
 
 | option | why or why not |
