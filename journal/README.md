@@ -120,6 +120,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Backups](backups.md)
 - [Rare faults of storage](rare-faults-of-storage.md)
 - [What storage must assume](what-storage-must-assume.md)
+- [Instances that outlive their partition](instances-that-outlive-their-partition.md)
 - [Rules after a restore](rules-after-a-restore.md)
 - [Pipelining appends](pipelining-appends.md)
 - [Losing a site](losing-a-site.md)

@@ -34,7 +34,7 @@ But with both restarted on sound disks it elected nobody in 60 s, and nothing wo
 So a fix must have the old process hand over first, which [came later](moving-replicas.md#handing-over-first).
 
 **accepted-cut.** The partition kept the instances that its copy had open, and went on from the cut. The marked test then passed, but four others halted a node for good: the copy also had instances open that had long been decided, and whose epochs were trimmed.
-Only an owner could tell the two kinds apart, and nothing carries its open instances to the log.
+Only an owner could tell the two kinds apart, and nothing carried its open instances to the log. [That came later](instances-that-outlive-their-partition.md).
 
 **W52.** Any two of the four processes share a partition, and in three sites two of them share a site. Seating all four partitions on the same three processes could be spread, but gave another roster, which is in the control log and in every data folder's digest.
 A change of a group's members was not built.

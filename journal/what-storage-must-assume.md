@@ -37,13 +37,10 @@ The cut must lie above all that may have been judged. If the control log and the
 | what | must it be? |
 | --- | --- |
 | instances that the saved events decide by the time of `accept-loss`, of epochs that were granted | yes, unless a process still remembers how far the partition had come. It may have logged its whole grant, which reaches 5 s ahead, while it was cut off from the control log |
-| instances that the saved events do not yet decide, which are those with distant deadlines | no. They had no verdict, and their owners' stores have their rows |
+| some instances that the saved events do not yet decide | no, they had no verdict. Long-lived ones [are kept](instances-that-outlive-their-partition.md), and that page says which are not |
 | the sound parts of a file of verdicts that every replica has damaged | not in every format. In this one [nothing ties them to this history](bugs/w57-a-torn-copy.md#a-list-that-no-replica-has) |
 
-For the second, [one attempt](rare-faults-of-storage.md#attempts-that-failed) kept what an old copy of the partition had open, and halted its nodes. A design that has not been built: the owner puts every row of its store back on the log's shelf, since a row goes only once its verdict is logged. It then judges them against the epochs that had ended at `accept-loss`, and takes off the shelf, with no verdict, those that these decide.
-That needs two new kinds of record, and an owner that can say when it has judged every row through an epoch. Today it judges a row only when news or a deadline wakes it, and a row that it overlooked would get a second verdict.
-
-Tests: `AcceptedLossTest` (`accepted-cut`, `judged-twice`), `ArchiveTest` (`W57-rest`).
+Tests: `AcceptedLossTest` (`judged-twice`), `ArchiveTest` (`W57-rest`).
 
 ## The old cluster after a restore
 

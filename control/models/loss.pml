@@ -7,7 +7,8 @@
  *
  * The partition comes back empty or from an older copy. Its old machines may only have been cut off,
  * and then go on as its ghost. Accepting the loss begins a new incarnation, with a cut above all that
- * was granted. No instance before the cut is judged from then on.
+ * was granted. No instance before the cut is judged from then on. The model leaves out the stored
+ * instances that owners put back, which they do only once no process hears the ghost.
  *
  * The model assumes a witness: whoever asks learns that the partition is behind what it confirmed.
  *

@@ -109,6 +109,7 @@ public final class VirtualControlLog {
         new LossAcceptance(
             AcceptedLoss.stampAt(UNIX_SECONDS_AT_THE_START + time.nowMs() / 1_000),
             OptionalLong.of(present),
+            /* areReplacedShutOut= */ true,
             _ -> {});
     if (asked != null) {
       time.after(0, () -> asked.run(() -> asked.server.acceptLoss(request)));

@@ -1,19 +1,31 @@
 package obligo.control;
 
 import java.util.Optional;
+import java.util.OptionalLong;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.model.Epochs;
 
 /**
- * An operator's word that a partition goes on without what it has lost. It judges no instance of an
+ * An operator's word that a partition goes on without what it has lost. It declares no instance of an
  * epoch before the <b>cut</b> from then on, since any of those may have had its verdict. {@code
  * models/loss.pml} checks this.
  *
  * @param grant what the partition then holds. Its limit is the cut
  * @param stamp above every fencing token and count of commands of the lost history. The partition's
  *     own go on from there
+ * @param readThrough no lost verdict rested on an event of a later epoch, nor on a version of the
+ *     rules that the control log lacks. Empty if that is not known
  */
-public record AcceptedLoss(EpochGrant grant, long stamp) {
+public record AcceptedLoss(EpochGrant grant, long stamp, OptionalLong readThrough) {
+  private static final int ABSENT = 0;
+  private static final int UNBOUNDED = 1;
+  private static final int BOUNDED = 2;
+
+  public AcceptedLoss(EpochGrant grant, long stamp) {
+    this(grant, stamp, OptionalLong.empty());
+  }
+
   /** Leaves room for a lease in every second, each of which skips up to 2^20 tokens. */
   public static long stampAt(long unixSeconds) {
     return unixSeconds << 20;
@@ -29,16 +41,24 @@ public record AcceptedLoss(EpochGrant grant, long stamp) {
   }
 
   static Optional<AcceptedLoss> readOptional(ByteReader in) {
-    return in.readBool()
-        ? Optional.of(new AcceptedLoss(EpochGrant.read(in), in.readAtMost(Long.MAX_VALUE / 4)))
-        : Optional.empty();
+    int form = in.readBelow(BOUNDED + 1);
+    return form == ABSENT
+        ? Optional.empty()
+        : Optional.of(
+            new AcceptedLoss(
+                EpochGrant.read(in),
+                in.readAtMost(Long.MAX_VALUE / 4),
+                form == BOUNDED
+                    ? OptionalLong.of(in.readAtMost(Epochs.FOREVER))
+                    : OptionalLong.empty()));
   }
 
   static void writeOptional(Optional<AcceptedLoss> loss, ByteWriter out) {
-    out.writeBool(loss.isPresent());
+    out.writeVarint(loss.map(it -> it.readThrough.isPresent() ? BOUNDED : UNBOUNDED).orElse(ABSENT));
     if (loss.isPresent()) {
       loss.get().grant.write(out);
       out.writeVarint(loss.get().stamp);
+      loss.get().readThrough.ifPresent(out::writeVarint);
     }
   }
 }

@@ -1,6 +1,7 @@
 package obligo.control;
 
 import java.util.List;
+import java.util.OptionalLong;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.Epochs;
@@ -31,7 +32,12 @@ sealed interface ControlRecord {
   record Halted(String reason) implements ControlRecord {}
 
   /** See {@link AcceptedLoss}. */
-  record LossAccepted(int partition, long cut, long stamp) implements ControlRecord {}
+  record LossAccepted(int partition, long cut, long stamp, OptionalLong readThrough)
+      implements ControlRecord {
+    LossAccepted(int partition, long cut, long stamp) {
+      this(partition, cut, stamp, OptionalLong.empty());
+    }
+  }
 
   /**
    * An operator accepts that this log has lost records. It is then founded again.
@@ -74,9 +80,10 @@ sealed interface ControlRecord {
       case Granted(int partition, long limit) -> write(out, 2, partition, limit);
       case GivenBack(int partition, long limit) -> write(out, 3, partition, limit);
       case Confirmed(int partition, long commands) -> write(out, 4, partition, commands);
-      case LossAccepted(int partition, long cut, long stamp) -> {
-        write(out, 6, partition, cut);
+      case LossAccepted(int partition, long cut, long stamp, OptionalLong readThrough) -> {
+        write(out, readThrough.isPresent() ? 12 : 6, partition, cut);
         out.writeVarint(stamp);
+        readThrough.ifPresent(out::writeVarint);
       }
       case Reopened(long stamp, long present) -> {
         out.writeByte(7);
@@ -120,6 +127,12 @@ sealed interface ControlRecord {
       case 9 -> new SiteLost(in.readText(), Lists.read(in, LostProcess::read));
       case 10 -> new JournalEnded(JournalEnd.read(in));
       case 11 -> new RulesChanged(RuleVersion.read(in).adopted());
+      case 12 ->
+          new LossAccepted(
+              in.readInt(),
+              in.readAtMost(Epochs.FOREVER),
+              in.readVarint(),
+              OptionalLong.of(in.readAtMost(Epochs.FOREVER)));
       default -> throw in.bad("no record of the control log is of this kind");
     };
   }

@@ -284,9 +284,9 @@ public final class ControlState {
           accounts.set(
               partition,
               new PartitionAccount(lastGrant(partition), commands, accountOf(partition).loss()));
-      case LossAccepted(int partition, long cut, long stamp) -> {
+      case LossAccepted(int partition, long cut, long stamp, var readThrough) -> {
         require(cut >= lastGrant(partition).limit(), "a cut lies below what was granted");
-        var loss = new AcceptedLoss(grantAfter(ChainMark.NONE, cut), stamp);
+        var loss = new AcceptedLoss(grantAfter(ChainMark.NONE, cut), stamp, readThrough);
         accounts.set(partition, new PartitionAccount(loss.grant(), 0, Optional.of(loss)));
       }
       case Inherited(int partition, long limit, ChainMark mark, long cut) -> {

@@ -234,7 +234,7 @@ class ControlServerTest {
     pass(0);
     List<Optional<String>> answers = new ArrayList<>();
 
-    server.acceptLoss(new LossAcceptance(5_000, OptionalLong.of(900), answers::add));
+    server.acceptLoss(new LossAcceptance(5_000, OptionalLong.of(900), true, answers::add));
     reportWithLineage(0, "second", 900);
     reportWithLineage(1, rule, limit);
     pass(0);
@@ -244,6 +244,17 @@ class ControlServerTest {
       assertThat(answers.getFirst().orElseThrow())
           .startsWith("partition 1 and the control log have other rules");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"900, true, 900", "900, false, -1", "-1, true, -1"})
+  void lostVerdictsAreBoundedOnlyIfAllHaveAnsweredAndHearNoOldMachine(
+      long present, boolean areShutOut, long readThrough) {
+    var known = present < 0 ? OptionalLong.empty() : OptionalLong.of(present);
+
+    var record = new LossAcceptance(5_000, known, areShutOut, _ -> {}).of(0, state);
+
+    assertThat(record.readThrough().orElse(-1)).isEqualTo(readThrough);
   }
 
   private void reportWithLineage(int partition, String rule, long limit) {

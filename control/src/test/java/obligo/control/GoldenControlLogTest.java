@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import obligo.control.ControlRecord.Confirmed;
 import obligo.control.ControlRecord.Founded;
@@ -61,6 +62,18 @@ class GoldenControlLogTest {
     ControlState loaded = ControlState.load(Samples.FIRST, new ByteReader(snapshot));
     assertThat(loaded.snapshot()).isEqualTo(snapshot);
     assertThat(loaded.rulebook().inForceAt(301).ruleSet().rulesByName()).containsOnlyKeys("second");
+  }
+
+  @Test
+  void soIsALossThatSaysHowFarItsVerdictsHadRead() {
+    ControlState founded = empty.apply(empty.command(founding));
+    byte[] command = founded.command(List.of(new LossAccepted(1, 600, 1_000, OptionalLong.of(950))));
+    byte[] snapshot = founded.apply(command).snapshot();
+
+    GOLDEN.pin("bounded-loss", command);
+    GOLDEN.pin("snapshot-with-a-bounded-loss", snapshot);
+    ControlState loaded = ControlState.load(Samples.FIRST, new ByteReader(snapshot));
+    assertThat(loaded.accountOf(1).loss().orElseThrow().readThrough()).hasValue(950);
   }
 
   @ParameterizedTest

@@ -1205,6 +1205,7 @@ components:
       properties:
         name: {type: string}
         generation: {type: [integer, "null"], description: How often it had been moved or replaced when it started.}
+        revision: {type: [integer, "null"], description: "Of its deployment file. It rises with each node that is added, and each process that is moved or replaced."}
         pid: {type: integer, format: int64}
         events: {type: integer, format: int64}
         batches: {type: integer, format: int64}

@@ -17,6 +17,7 @@ import obligo.verdicts.pending.Report;
 import obligo.verdicts.records.RecordCodec;
 import obligo.verdicts.records.ShelfCodec;
 import obligo.verdicts.shelf.Cabinet;
+import obligo.verdicts.shelf.LostVerdicts;
 import obligo.verdicts.shelf.Shelf;
 import obligo.verdicts.shelf.ShelfMoves;
 import obligo.verdicts.shelf.ShelfReport;
@@ -55,6 +56,7 @@ final class OwnerState {
   private final GrantedEpochs granted;
   private final Function<PendingInstances, PendingRoom.Window> windows;
   private byte @Nullable [] checkpoint;
+  private LostVerdicts lostVerdicts = LostVerdicts.NONE;
 
   private long fencingToken;
   private int replica;
@@ -123,7 +125,8 @@ final class OwnerState {
   }
 
   /** For a state that is new: ends every lease that a lost history can have given. */
-  Envelope fenceThrough(long token) {
+  Envelope fenceThrough(long token, LostVerdicts lost) {
+    lostVerdicts = lost;
     fencingToken = token;
     restartStream("an operator has accepted a loss of the log");
     return new Envelope(owner, replica, receipt());
@@ -149,7 +152,7 @@ final class OwnerState {
     }
     // Once the holder has sent anything, it has the pending set, and this is an old request.
     if (offset == 0) {
-      byte[] image = pendingImage().write(out -> ifShelved(out, shelf::describe)).toByteArray();
+      byte[] image = pendingImage().write(out -> ifShelved(out, shelf::describe)).write(lostVerdicts::write).toByteArray();
       var grant =
           new Message.Grant(
               request.nonce(), fencingToken, pending.rulebook().version(), image.length, 0, image);
@@ -277,11 +280,12 @@ final class OwnerState {
     codec.save(out);
     ifShelved(out, shelf::save);
     ifShelved(out, shelfCodec::save);
+    lostVerdicts.write(out);
   }
 
   /** Only an owner that has ever shelved anything pays for it. */
   private void ifShelved(ByteWriter out, Consumer<ByteWriter> part) {
-    if (shelf.hasBeenUsed()) {
+    if (shelf.hasBeenUsed() || !lostVerdicts.equals(LostVerdicts.NONE)) {
       Format.SHELF.writeHeader(out);
       part.accept(out);
     }
@@ -310,6 +314,7 @@ final class OwnerState {
       shelf.load(in);
       Format.SHELF.readHeader(in);
       shelfCodec.load(in);
+      lostVerdicts = LostVerdicts.read(in);
     }
   }
 
@@ -403,7 +408,7 @@ final class OwnerState {
 
   /** The same. Reading touches no file, so a bad disk is never taken for a bad record. */
   private Runnable readAboutTheShelf(byte[] record, VerdictSink sink) {
-    ShelfReport report = shelfCodec.decode(record, shelf.end());
+    ShelfReport report = shelfCodec.decode(record, shelf.end(), lostVerdicts.cut());
     return () -> {
       if (report.move() != null) {
         ShelfMoves.make(report.move(), pending);

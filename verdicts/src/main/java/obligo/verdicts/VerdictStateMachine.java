@@ -28,6 +28,7 @@ import obligo.verdicts.pending.PendingInstances;
 import obligo.verdicts.shelf.Cabinet;
 import obligo.verdicts.shelf.HeapShelfFiles;
 import obligo.verdicts.shelf.InstanceList;
+import obligo.verdicts.shelf.LostVerdicts;
 import obligo.verdicts.shelf.ShelfFile;
 import obligo.verdicts.shelf.ShelfFiles;
 import obligo.verdicts.shelf.ShelfKey;
@@ -327,7 +328,12 @@ public final class VerdictStateMachine {
       PendingInstances none = PendingInstances.from(loss.cut(), layout, owner, rulebook());
       var state = new OwnerState(owner, none, cabinet, versionLog, granted, this::windowFor);
       ownerStates.put(owner, state);
-      reply.accept(state.fenceThrough(loss.stamp()));
+      // A hub's instances have no rows.
+      LostVerdicts lost =
+          loss.readThrough().isEmpty() || layout.isHub(owner)
+              ? LostVerdicts.NONE
+              : new LostVerdicts(loss.cut(), loss.readThrough().getAsLong());
+      reply.accept(state.fenceThrough(loss.stamp(), lost));
       reply.accept(state.holder());
     }
   }

@@ -4,16 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.stream.Collectors;
+import obligo.control.AcceptedLoss;
+import obligo.control.ControlAnswer;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.golden.Golden;
 import obligo.language.Rulebook;
 import obligo.model.Verdict;
+import obligo.verdicts.pending.Decisions;
 import obligo.verdicts.shelf.InstanceList;
+import obligo.verdicts.shelf.LostVerdicts;
 import obligo.verdicts.shelf.ShelfKey;
+import obligo.verdicts.shelf.ShelvedSet;
 import org.junit.jupiter.api.Test;
 
 /** Pins the records about a shelf, and a snapshot with files, marks and a tail. */
@@ -59,6 +66,38 @@ class GoldenShelfTest {
             .map(each -> each.getKey() + " " + each.getValue().verdict() + "\n")
             .sorted()
             .collect(Collectors.joining()));
+  }
+
+  @Test
+  void instancesThatArePutBackAfterALossGetOneVerdictUnlessTheyAreRetracted() {
+    var log = new Log(rulebook);
+    var commands = new ByteWriter();
+    log.onCommand = commands::writeBytes;
+    log.apply(new Message.Begin());
+    ControlAnswer.Terms first = Log.granting(1, 50, null);
+    var loss = new AcceptedLoss(first.grant(), 1_000, OptionalLong.of(70));
+    log.apply(
+        new Message.FromControl(
+            new ControlAnswer.Terms(1, null, first.grant(), 0, false, Optional.of(loss))));
+    VerdictProducer producer = log.lease(0, 1, 1);
+    ShelvedSet shelved = producer.shelved();
+    assertThat(shelved.lostVerdicts()).isEqualTo(new LostVerdicts(50, 70));
+
+    for (int epoch = 0; epoch < 10; epoch++) {
+      shelved.takeBack(new ShelfKey(epoch, 1 << 30, 2), 7);
+    }
+    shelved.returnNoneBefore(ShelfKey.firstOf(50));
+    shelved.decide(new ShelfKey(3, 1 << 30, 2), Verdict.UNDECIDED, Decisions.RETRACTED);
+    shelved.decide(new ShelfKey(4, 1 << 30, 2), Verdict.MET, null);
+    log.serve(0, producer);
+
+    Golden records = Golden.of(Format.VERDICT_RECORDS.id());
+    records.pin("commands-after-a-loss", commands.toByteArray());
+    records.pin("snapshot-after-a-loss", log.snapshot());
+    log.restartFromSnapshot();
+    assertThat(log.verdicts).containsOnlyKeys(new Log.Instance(2, 0, 4, 7));
+    assertThat(log.lease(0, 2, 2).shelved().openInstances()).isEqualTo(8);
+    assertThat(log.rejected).isEmpty();
   }
 
   private byte[] record() {

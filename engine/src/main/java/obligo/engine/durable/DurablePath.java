@@ -11,6 +11,7 @@ import obligo.engine.durable.owner.DurableOwner;
 import obligo.engine.durable.owner.InstanceTable;
 import obligo.engine.durable.owner.Intake;
 import obligo.engine.durable.owner.Recopier;
+import obligo.engine.durable.owner.Salvager;
 import obligo.engine.durable.owner.StepOrder;
 import obligo.engine.durable.rows.DurableContext;
 import obligo.engine.durable.rows.LastingRules;
@@ -104,6 +105,7 @@ public final class DurablePath implements Handover {
   private final AskedSources sources;
   private final Copier copier;
   private final Recopier recopier;
+  private final Salvager salvager;
   private final Audit audit;
   private final DurableOwner owner;
   private final OwnerPacing pacing;
@@ -158,6 +160,7 @@ public final class DurablePath implements Handover {
     pacing = new OwnerPacing(producer, failures);
     copier = new Copier(context, pending, intake, owner);
     recopier = new Recopier(context, producer, owner, copier.next());
+    salvager = new Salvager(context, producer, instances, intake, owner);
     audit = new Audit(context, producer, intake, owner);
     history = new EventHistory(context, ordinary);
     settler = new DurableSettler(context, ordinary.lastingStates(), nonce);
@@ -301,6 +304,9 @@ public final class DurablePath implements Handover {
       int work = audit.step(rowsAStep);
       isLeft = work > 0 || audit.isOver();
       workDone += work;
+    } else if (mayDecide && !salvager.hasReturnedTheRows()) {
+      workDone += salvager.step(rowsAStep);
+      isLeft = true;
     } else if (mayDecide && tables.hasRoom()) {
       int work = 0;
       if (mayJudge) {
@@ -309,7 +315,8 @@ public final class DurablePath implements Handover {
             owner.failures(), owner.takeLongestJudgement() > LONG_STEPS * rowsAStep, nowMs);
       }
       work += recopier.step(rowsAStep);
-      work += copier.copyUpTo(Math.min(oldEnough, recopier.next()), rowsAStep);
+      work += recopier.next() == Epochs.FOREVER ? salvager.step(rowsAStep) : 0;
+      work += copier.copyUpTo(Math.min(Math.min(oldEnough, salvager.next()), recopier.next()), rowsAStep);
       order.noteCopied(copier.next());
       work += owner.isConsistent() ? sources.askUpTo(endOfSaved, rowsAStep) : 0;
       work += sources.release(rowsAStep);
@@ -344,6 +351,8 @@ public final class DurablePath implements Handover {
         isHeapShort
             ? context.journal().next() - Math.min(age, AGE_IN_A_SHORTAGE)
             : endOfTheRun(declared - age - lagEpochs);
+    // No other path has the instances that were put back after a loss.
+    end = Math.max(end, producer.shelved().lostVerdicts().cut());
     return areAllOld ? declared : Math.min(declared, end);
   }
 
@@ -374,7 +383,7 @@ public final class DurablePath implements Handover {
       oldest =
           handedOver < shelved.end() ? Math.max(handedOver, shelved.firstEpoch()) : Epochs.FOREVER;
     }
-    return oldest;
+    return salvager.next() == Epochs.FOREVER ? oldest : Math.min(oldest, handedOver);
   }
 
   public long workDone() {

@@ -14,6 +14,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import obligo.control.AcceptedLoss;
@@ -95,18 +96,20 @@ public final class ControlReplica implements AutoCloseable {
   /**
    * Lets what has halted go on, if this replica leads, and waits. Returns why that was not done.
    *
+   * @param areReplacedShutOut see {@link LossAcceptance}
    * @param present see {@link LossAcceptance}. It is asked for only by the leader
    */
-  public Optional<String> acceptLoss(Supplier<OptionalLong> present) {
+  public Optional<String> acceptLoss(BooleanSupplier areReplacedShutOut, Supplier<OptionalLong> present) {
     if (this.<Boolean>ask((_, leads) -> leads.accept(true)).isEmpty()) {
       return leaderSeat().isPresent()
           ? Optional.empty()
           : Optional.of("the control log has no leader");
     }
+    boolean areShutOut = areReplacedShutOut.getAsBoolean();
     OptionalLong epoch = present.get();
     long stamp = AcceptedLoss.stampAt(Instant.now().getEpochSecond());
     return this.<Optional<String>>ask(
-            (leading, done) -> leading.acceptLoss(new LossAcceptance(stamp, epoch, done)))
+            (leading, done) -> leading.acceptLoss(new LossAcceptance(stamp, epoch, areShutOut, done)))
         .orElse(Optional.of("the control log waits for a partition, or has lost its leader"));
   }
 

@@ -31,6 +31,7 @@ import obligo.formats.UnreadableData;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
+import obligo.node.deployment.ChangingFiles;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Directory;
@@ -574,7 +575,7 @@ public final class Host implements AutoCloseable {
     return controlLog().flatMap(log -> log.loseSite(site, processes));
   }
 
-  List<String> lostProcesses() {
+  public List<String> lostProcesses() {
     return lost.names();
   }
 
@@ -648,6 +649,7 @@ public final class Host implements AutoCloseable {
     return new ProcessReport(
         name,
         replacements.ownGeneration(),
+        ChangingFiles.revision(directory.deployment()),
         ProcessHandle.current().pid(),
         journals().mapToLong(JournalReplica::events).sum(),
         journals().mapToLong(JournalReplica::batches).sum(),

@@ -4,12 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Supplier;
 import obligo.formats.Json;
+import obligo.node.deployment.ChangingFiles;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Directory;
 import obligo.node.host.Depth;
@@ -107,12 +111,21 @@ final class Status {
     // The log comes first, since a journal learns of its own loss from it.
     Optional<String> refusal =
         host.acceptLossOfVerdicts(present)
-            .or(() -> host.controlLog().flatMap(log -> log.acceptLoss(present)))
+            .or(() -> host.controlLog().flatMap(log -> log.acceptLoss(() -> doAllHaveThisDeployment(request.token()), present)))
             .or(host::acceptLoss);
     if (refusal.isPresent()) {
       throw Problem.unavailable(refusal.get());
     }
     request.json(ReportJson.write(new MissingVerdicts(host.verdictsMissingBefore())));
+  }
+
+  private boolean doAllHaveThisDeployment(String token) {
+    Deployment deployment = directory.deployment();
+    Set<String> upToDate = new HashSet<>(host.lostProcesses());
+    reports(deployment, Depth.COUNTERS, token).stream()
+        .filter(it -> Objects.equals(it.revision(), ChangingFiles.revision(deployment)))
+        .forEach(it -> upToDate.add(it.name()));
+    return deployment.processes().stream().allMatch(it -> upToDate.contains(it.name()));
   }
 
   /** An epoch that no node has ended, if every one says how far it is. */

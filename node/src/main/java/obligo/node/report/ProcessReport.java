@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param generation how often it had been moved or replaced when it started. The first release does
  *     not say
+ * @param revision of its deployment file. See {@link obligo.node.deployment.ChangingFiles}
  * @param events those that it has acknowledged
  * @param monitoring what it has sent from its monitoring port
  * @param copy what it has sent from its copy port
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public record ProcessReport(
     String name,
     @Nullable Integer generation,
+    @Nullable Integer revision,
     long pid,
     long events,
     long batches,

@@ -59,6 +59,7 @@ class CensusTest {
         new ProcessReport(
             "a",
             0,
+            0,
             1,
             0,
             0,

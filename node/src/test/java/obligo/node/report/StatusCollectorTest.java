@@ -84,6 +84,7 @@ class StatusCollectorTest {
                   0,
                   0,
                   0,
+                  0,
                   none,
                   none,
                   ObligationCounts.ZERO,

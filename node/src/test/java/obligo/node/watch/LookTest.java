@@ -132,6 +132,7 @@ class LookTest {
     return new ProcessReport(
         name,
         0,
+        0,
         pid,
         events,
         0,
@@ -153,6 +154,7 @@ class LookTest {
     var activity = new Activity(List.of(), List.of(output));
     return new ProcessReport(
         "log-" + partition,
+        0,
         0,
         9,
         0,

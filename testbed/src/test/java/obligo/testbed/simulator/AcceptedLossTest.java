@@ -55,7 +55,7 @@ class AcceptedLossTest {
 
     assertGoesOnFrom(present + 600, partition, BROKEN);
     assertGoesOnFrom(start, 1 - partition, BROKEN);
-    assertThat(cluster.verdicts("kept", partition, 0, 10)).isEmpty();
+    assertThat(cluster.verdicts("kept", partition, 0, 10)).containsExactly(MET);
     assertThat(cluster.verdicts("kept", 1 - partition, 0, 10)).containsExactly(MET);
   }
 
@@ -125,7 +125,6 @@ class AcceptedLossTest {
   }
 
   @Test
-  @KnownBug(value = "accepted-cut", fails = "that was open at the loss")
   void anInstanceThatCouldNotYetHaveBeenDecidedKeepsItsVerdict() {
     cluster.trade(20);
     Copy copy = cluster.copy(0);

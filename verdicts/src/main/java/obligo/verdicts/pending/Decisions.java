@@ -17,7 +17,7 @@ public final class Decisions {
   public record Failure(int instance, Verdict verdict, @Nullable Evidence evidence) {}
 
   /** The evidence of a failure that only closes its instance. Its words are part of the format. */
-  static final Evidence RETRACTED = new Evidence(null, "no instance");
+  public static final Evidence RETRACTED = new Evidence(null, "no instance");
 
   public final EpochInstances epochInstances;
 

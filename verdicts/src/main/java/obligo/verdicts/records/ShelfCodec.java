@@ -13,11 +13,13 @@ import obligo.verdicts.coding.BitModel;
 import obligo.verdicts.coding.Coder;
 import obligo.verdicts.pending.Decisions.Failure;
 import obligo.verdicts.pending.PendingInstances;
+import obligo.verdicts.shelf.InstanceList;
 import obligo.verdicts.shelf.ShelfKey;
 import obligo.verdicts.shelf.ShelfMoves;
 import obligo.verdicts.shelf.ShelfReport;
 import obligo.verdicts.shelf.ShelfReport.Decision;
 import obligo.verdicts.shelf.ShelfReport.Move;
+import obligo.verdicts.shelf.ShelfReport.Return;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * record   = count [first-epoch instances rule-step...] count decision... check
+ *          | 0 0 length list end check               a return, with its bytes as they are
  * decision = epoch-step entry rule is-met [{@link FailureCodec failure}]
  * </pre>
  *
@@ -67,6 +70,9 @@ public final class ShelfCodec {
     for (Decision decision : report.decided()) {
       last = code(coder, last, decision).key();
     }
+    if (report.returned() != null) {
+      writeReturn(coder, report.returned());
+    }
     coder.raw(CHECK_BITS, check(report));
     return coder.finish();
   }
@@ -75,19 +81,23 @@ public final class ShelfCodec {
    * Reads a record without changing the pending set.
    *
    * @param shelved the key after the last that has been shelved
+   * @param cut only instances of earlier epochs may be put back
    * @throws BadInput if it is malformed, after which this codec is of no more use
    */
-  public ShelfReport decode(byte[] record, ShelfKey shelved) {
+  public ShelfReport decode(byte[] record, ShelfKey shelved, long cut) {
     Coder coder = Coder.reader(record);
     Move move = readMove(coder, shelved);
     List<Decision> decided = new ArrayList<>();
     for (long left = count(coder, Count.DECIDED, MAX_COUNT, 0); left > 0; left--) {
       decided.add(code(coder, decided.isEmpty() ? null : decided.getLast().key(), BLANK));
     }
-    if (decided.isEmpty() ? move == null : !decided.getLast().key().isBefore(shelved)) {
+    boolean isReturn = decided.isEmpty() && move == null;
+    if (isReturn
+        ? shelved.epoch() >= cut
+        : !decided.isEmpty() && !decided.getLast().key().isBefore(shelved)) {
       throw new BadInput("it decides what was never shelved");
     }
-    var report = new ShelfReport(move, decided);
+    var report = new ShelfReport(move, decided, isReturn ? readReturn(coder, shelved, cut) : null);
     if (coder.raw(CHECK_BITS, 0) != check(report)) {
       throw new BadInput("it fails its check");
     }
@@ -101,6 +111,38 @@ public final class ShelfCodec {
 
   public void load(ByteReader in) {
     counts.load(in);
+  }
+
+  private void writeReturn(Coder coder, Return returned) {
+    var out = new ByteWriter();
+    returned.instances().write(out);
+    returned.end().write(out);
+    count(coder, Count.MOVED, MAX_COUNT, out.size());
+    for (byte each : out.toByteArray()) {
+      coder.raw(Byte.SIZE, Byte.toUnsignedInt(each));
+    }
+  }
+
+  private Return readReturn(Coder coder, ShelfKey shelved, long cut) {
+    byte[] bytes = new byte[(int) count(coder, Count.MOVED, MAX_COUNT, 0)];
+    for (int at = 0; at < bytes.length; at++) {
+      bytes[at] = (byte) coder.raw(Byte.SIZE, 0);
+    }
+    var in = new ByteReader(bytes);
+    var returned = new Return(new InstanceList().read(in), ShelfKey.read(in));
+    in.expectEnd();
+    ShelfKey least = shelved;
+    for (int place = 0; place < returned.instances().size(); place++) {
+      ShelfKey key = returned.instances().key(place);
+      if (key.isBefore(least) || key.rule() > lastRuleAt(key.epoch())) {
+        throw new BadInput("it puts back an instance twice, or one of no rule");
+      }
+      least = key.next();
+    }
+    if (returned.end().isBefore(least) || ShelfKey.firstOf(cut).isBefore(returned.end())) {
+      throw new BadInput("it puts back what was not lost");
+    }
+    return returned;
   }
 
   private void writeMove(Coder coder, @Nullable Move move) {
@@ -180,6 +222,8 @@ public final class ShelfCodec {
   private static long check(ShelfReport report) {
     Move move = report.move();
     long hash = move == null ? 0 : mix(1, move.instances().digest());
+    Return returned = report.returned();
+    hash = returned == null ? hash : mix(returned.end().epoch(), returned.instances().digest());
     for (Decision decision : report.decided()) {
       ShelfKey key = decision.key();
       hash = mix(mix(hash, key.epoch()), (long) key.entry() << Integer.SIZE | key.rule());

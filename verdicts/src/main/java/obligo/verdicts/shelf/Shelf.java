@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.VerdictSink;
+import obligo.verdicts.pending.Decisions;
 
 /**
  * One owner's shelved instances, as the log has them: {@link Volume}s in order of their keys, and
@@ -67,7 +68,9 @@ public final class Shelf {
       } else {
         open--;
         hasFirstChanged |= key.equals(first);
-        sink.accept(key.rule(), owner, key.epoch(), index, decision.verdict(), decision.evidence());
+        if (!Decisions.RETRACTED.equals(decision.evidence())) {
+          sink.accept(key.rule(), owner, key.epoch(), index, decision.verdict(), decision.evidence());
+        }
       }
     }
     for (int place = volumes.size() - 1; place >= 0; place--) {
@@ -76,7 +79,9 @@ public final class Shelf {
       }
     }
     if (report.move() != null) {
-      add(report.move());
+      add(report.move().instances(), report.move().end());
+    } else if (report.returned() != null) {
+      add(report.returned().instances(), report.returned().end());
     }
     if (hasFirstChanged) {
       InstanceList oldest = openFrom(first, 1);
@@ -138,10 +143,10 @@ public final class Shelf {
     return index;
   }
 
-  private void add(ShelfReport.Move move) {
-    tail.addAll(move.instances(), 0, move.instances().size());
-    open += move.instances().size();
-    end = move.end();
+  private void add(InstanceList instances, ShelfKey newEnd) {
+    tail.addAll(instances, 0, instances.size());
+    open += instances.size();
+    end = newEnd;
     if (tail.size() >= cabinet.sizes().tail()) {
       var _ = rewrite(volumes.size(), tail);
       tail = new InstanceList();

@@ -11,7 +11,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param decided by ascending key
  */
-public record ShelfReport(@Nullable Move move, List<Decision> decided) {
+public record ShelfReport(@Nullable Move move, List<Decision> decided, @Nullable Return returned) {
+  public ShelfReport(@Nullable Move move, List<Decision> decided) {
+    this(move, decided, null);
+  }
+
+  public ShelfReport(Return returned) {
+    this(null, List.of(), returned);
+  }
+
+  /**
+   * Puts back instances from before the cut of the {@link LostVerdicts}, after all that were
+   * shelved before. It is alone in its report.
+   *
+   * @param end the first key that may still be put back
+   */
+  public record Return(InstanceList instances, ShelfKey end) {
+    static final int MOST_INSTANCES = 1 << 14;
+  }
+
   /**
    * Takes the first so many open instances of some rules out of the pending set, from an epoch on
    * and after all that were shelved before. They lie within one version.

@@ -14,6 +14,7 @@ import obligo.verdicts.pending.BoundedEvidence;
 import obligo.verdicts.pending.PendingInstances;
 import obligo.verdicts.shelf.ShelfReport.Decision;
 import obligo.verdicts.shelf.ShelfReport.Move;
+import obligo.verdicts.shelf.ShelfReport.Return;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,22 +43,49 @@ public final class ShelvedSet {
   private long open;
 
   private ShelfStanding standing = ShelfStanding.NONE;
+  private LostVerdicts lostVerdicts = LostVerdicts.NONE;
+  private final List<Return> returns = new ArrayList<>();
 
   public ShelvedSet(PendingInstances pending) {
     this.pending = pending;
   }
 
-  /** Reads what {@link Shelf#describe} wrote. */
+  /** Reads what {@link Shelf#describe} wrote, and any loss after that. */
   public void load(ByteReader in) {
     end = ShelfKey.read(in);
     examined = end;
     open = in.readVarint();
     standing = new ShelfStanding(ShelfKey.read(in), in.readVarint());
+    lostVerdicts = LostVerdicts.read(in);
+  }
+
+  public LostVerdicts lostVerdicts() {
+    return lostVerdicts;
+  }
+
+  /** The first key that may yet be shelved or put back. */
+  public ShelfKey nextKey() {
+    return end;
+  }
+
+  /** Puts back an instance from before the cut. It is an error if it is before {@link #nextKey}. */
+  public void takeBack(ShelfKey key, int index) {
+    returnNoneBefore(key.next());
+    returns.getLast().instances().add(key.epoch(), key.entry(), key.rule(), index);
+    open++;
+  }
+
+  /** No further instance before this key will be put back. It must not lie beyond the cut. */
+  public void returnNoneBefore(ShelfKey key) {
+    boolean hasRoom =
+        !returns.isEmpty() && returns.getLast().instances().size() < Return.MOST_INSTANCES;
+    end = key;
+    returns.add(new Return(hasRoom ? returns.removeLast().instances() : new InstanceList(), key));
   }
 
   /** The epoch after the last of which anything has been shelved, or 0. */
   public long end() {
-    return end.equals(ShelfKey.FIRST) ? 0 : end.epoch() + 1;
+    return end.equals(ShelfKey.firstOf(end.epoch())) ? end.epoch() : end.epoch() + 1;
   }
 
   /** The first epoch that {@link #shelveBefore} may yet move instances of. */
@@ -96,7 +124,7 @@ public final class ShelvedSet {
   }
 
   public boolean hasUnreported() {
-    return !unreported.isEmpty();
+    return !unreported.isEmpty() || !returns.isEmpty();
   }
 
   /** Acknowledgements may come in any order. */
@@ -110,6 +138,8 @@ public final class ShelvedSet {
 
   /** Reports the verdicts, and makes the moves that are due. The pending set must just be cut. */
   public void cut(Consumer<ShelfReport> reports) {
+    returns.forEach(returned -> reports.accept(new ShelfReport(returned)));
+    returns.clear();
     unreported.sort(Comparator.comparing(Decision::key));
     for (int from = 0; from < unreported.size(); from += VERDICTS_A_REPORT) {
       int to = Math.min(unreported.size(), from + VERDICTS_A_REPORT);

@@ -7,8 +7,6 @@ import obligo.engine.durable.rows.DurableContext;
 import obligo.engine.durable.rows.InstanceKeys;
 import obligo.engine.durable.rows.Progress;
 import obligo.language.Abandonments;
-import obligo.model.Evidence;
-import obligo.model.Verdict;
 import obligo.protocol.InstanceId;
 import obligo.state.Table;
 import obligo.verdicts.VerdictProducer;
@@ -139,8 +137,7 @@ public final class Audit {
     }
     int version = context.plans().rulebook().inForceAt(id.epoch()).number();
     if (context.plans().isAbandoned(version, id.rule(), context.node(), id.epoch())) {
-      owner.decide(
-          id, new Judge.Decision(Verdict.UNDECIDED, new Evidence(null, Abandonments.REASON)));
+      owner.giveUp(id, Abandonments.REASON);
     } else {
       rulesWithoutRows.add(context.plans().version(version).rule(id.rule()).source().name());
     }

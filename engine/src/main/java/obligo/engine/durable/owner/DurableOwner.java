@@ -104,7 +104,7 @@ public final class DurableOwner {
     this.sources = sources;
     deadlines = new Deadlines(context.tables());
     steps = new StoredSteps(context, instances, sources, order);
-    judge = new Judge(context, pending, instances, sources, steps, deadlines);
+    judge = new Judge(context, pending, shelved.lostVerdicts(), instances, sources, steps, deadlines);
     review = new Review(context.tables(), instances);
   }
 
@@ -426,8 +426,17 @@ public final class DurableOwner {
         : decision;
   }
 
+  /** Ends an instance that has no row, and so cannot show that it had no verdict before a loss. */
+  void giveUp(InstanceId id, String reason) {
+    decide(
+        id,
+        shelved.lostVerdicts().mayInclude(id.epoch())
+            ? Judge.Decision.RETRACTION
+            : new Judge.Decision(Verdict.UNDECIDED, new Evidence(null, reason)));
+  }
+
   /** Another path, or an earlier monitor, may have been first. */
-  void decide(InstanceId id, Judge.Decision decision) {
+  private void decide(InstanceId id, Judge.Decision decision) {
     if (decision.verdict() != Verdict.MET) {
       failures.add();
       ownFailures++;

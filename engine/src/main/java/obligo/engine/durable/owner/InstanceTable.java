@@ -36,14 +36,14 @@ import org.jspecify.annotations.Nullable;
  * An owner's lasting instances, by {@link InstanceKeys}.
  *
  * <pre>
- * value = [step] trigger index [count id...] [is-folded [matches-then residual] match...]
+ * value = [step] trigger index [open-through] [count id...] [is-folded [matches-then residual] match...]
  * step  = instance template digest node floor nonce
  * match = slot node epoch value report                 the epoch counts from the instance's
  * </pre>
  *
  * <p>A trigger that is among the {@link SharedValues} has empty texts here, and {@code IS_LARGE} in
  * its index. The ids are those of its steps, if the index has {@code HAS_STEPS}. From version 4,
- * the bits above those say how late the trigger came.
+ * the bits above those say how late the trigger came, but for {@code OUTLIVED_A_LOSS}.
  */
 public final class InstanceTable {
   private static final int USUAL_BYTES = 64;
@@ -52,6 +52,7 @@ public final class InstanceTable {
   private static final long IS_LARGE = 1L << Integer.SIZE;
   private static final long HAS_STEPS = IS_LARGE << 1;
   private static final long DELAY_UNIT = HAS_STEPS << 1;
+  private static final long OUTLIVED_A_LOSS = 1L << 62;
 
   record Page(List<StoredInstance> rows, boolean isLast) {}
 
@@ -234,7 +235,11 @@ public final class InstanceTable {
         instance.index
             + (instance.isLarge ? IS_LARGE : 0)
             + (instance.steps.isEmpty() ? 0 : HAS_STEPS)
-            + instance.delay * DELAY_UNIT);
+            + instance.delay * DELAY_UNIT
+            + (instance.openThrough < 0 ? 0 : OUTLIVED_A_LOSS));
+    if (instance.openThrough >= 0) {
+      out.writeVarint(instance.openThrough);
+    }
     if (!instance.steps.isEmpty()) {
       out.writeVarint(instance.steps.size());
       instance.steps.forEach(step -> InstanceKeys.write(out, step));
@@ -273,7 +278,8 @@ public final class InstanceTable {
         isLarge ? () -> largeTriggers.get(nameOfTrigger(id), codec::readEvent) : head::small;
     var instance =
         new StoredInstance(key, step, versionOf(id), ruleOf(id), isLarge, trigger, head.index());
-    instance.delay = (int) (head.flagged / DELAY_UNIT);
+    instance.delay = (int) (head.flagged % OUTLIVED_A_LOSS / DELAY_UNIT);
+    instance.openThrough = head.flagged >= OUTLIVED_A_LOSS ? in.readVarint() : -1;
     if ((head.flagged & HAS_STEPS) != 0) {
       instance.steps =
           IntStream.range(0, in.readCount()).mapToObj(_ -> InstanceKeys.read(in)).toList();

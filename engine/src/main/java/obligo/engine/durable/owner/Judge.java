@@ -28,8 +28,10 @@ import obligo.model.Verdict;
 import obligo.planner.Need;
 import obligo.planner.RulePlan;
 import obligo.protocol.InstanceId;
+import obligo.verdicts.pending.Decisions;
 import obligo.verdicts.pending.Doubts;
 import obligo.verdicts.pending.PendingInstances;
+import obligo.verdicts.shelf.LostVerdicts;
 import org.jspecify.annotations.Nullable;
 
 /** Judges a stored instance. It then sets its deadlines and writes its rows, or deletes them. */
@@ -45,11 +47,15 @@ final class Judge {
     Decision(Verdict verdict, Evidence evidence) {
       this(verdict, evidence, Doubts.Basis.USUAL);
     }
+
+    /** It closes an instance, and the log gives out no verdict. */
+    static final Decision RETRACTION = new Decision(Verdict.UNDECIDED, Decisions.RETRACTED);
   }
 
   private final int owner;
   private final Plans plans;
   private final PendingInstances pending;
+  private final LostVerdicts lost;
   private final InstanceTable instances;
   private final StoredSteps steps;
   private final Deadlines deadlines;
@@ -64,6 +70,7 @@ final class Judge {
   Judge(
       DurableContext context,
       PendingInstances pending,
+      LostVerdicts lost,
       InstanceTable instances,
       AskedSources sources,
       StoredSteps steps,
@@ -71,6 +78,7 @@ final class Judge {
     owner = context.node();
     plans = context.plans();
     this.pending = pending;
+    this.lost = lost;
     this.instances = instances;
     this.steps = steps;
     this.deadlines = deadlines;
@@ -86,7 +94,10 @@ final class Judge {
         instance.rule.steps().isEmpty() ? Map.of() : steps.askedOf(instance);
     Function<StoredSteps.Subject, @Nullable StoredInstance> stepOf =
         steps.finder(instance, ownSteps);
-    Decision decision = decide(instance, stepOf);
+    Decision decision = isInDoubt(instance) ? decideAsOfTheLoss(instance, stepOf) : null;
+    if (decision == null && !isInDoubt(instance)) {
+      decision = decide(instance, stepOf);
+    }
     if (decision != null) {
       ownSteps.values().forEach(steps::end);
       steps.end(instance);
@@ -105,13 +116,43 @@ final class Judge {
     return work;
   }
 
+  /** Whether it may be among the {@link LostVerdicts}. */
+  private boolean isInDoubt(StoredInstance instance) {
+    return lost.mayInclude(instance.id.epoch()) && instance.openThrough < lost.readThrough();
+  }
+
+  /**
+   * Judges it by the epochs that a lost verdict could have read. If all of those leave it open, it
+   * had none, and is no longer in doubt. A gap may hide what decided it.
+   */
+  private @Nullable Decision decideAsOfTheLoss(
+      StoredInstance instance, Function<StoredSteps.Subject, @Nullable StoredInstance> stepOf) {
+    if (plans.isAbandoned(instance.version, instance.id.rule(), owner, instance.id.epoch())) {
+      return Decision.RETRACTION;
+    }
+    long last = Math.min(lastChanceOf(instance), lost.readThrough());
+    var _ = gatherFacts(instance, stepOf, last);
+    Forecast forecast = evaluator.forecast(instance.formula(), instance.anchor(), facts);
+    if (forecast.isProved() || known.readsAGap(instance) || known.isNeverAsked) {
+      return Decision.RETRACTION;
+    } else if (!known.awaited.isEmpty()) {
+      setDeadlines(instance, forecast.due());
+    } else if (last == lastChanceOf(instance)) {
+      return Decision.RETRACTION;
+    } else {
+      instance.openThrough = last;
+      instance.isChanged = true;
+    }
+    return null;
+  }
+
   private @Nullable Decision decide(
       StoredInstance instance, Function<StoredSteps.Subject, @Nullable StoredInstance> stepOf) {
     if (plans.isAbandoned(instance.version, instance.id.rule(), owner, instance.id.epoch())) {
       return decision(instance, Verdict.UNDECIDED, Abandonments.REASON);
     }
     long epoch = instance.anchor();
-    RulePlan rule = gatherFacts(instance, stepOf);
+    RulePlan rule = gatherFacts(instance, stepOf, lastChanceOf(instance));
     Forecast forecast =
         withLateEvents(instance, evaluator.forecast(instance.formula(), epoch, facts));
     Verdict verdict = forecast.verdict();
@@ -162,7 +203,7 @@ final class Judge {
       return Optional.empty();
     }
     long epoch = instance.anchor();
-    var _ = gatherFacts(instance, steps.of(instance)::get);
+    var _ = gatherFacts(instance, steps.of(instance)::get, lastChanceOf(instance));
     return known.awaited.isEmpty()
             || evaluator.forecast(instance.formula(), epoch, facts).isProved()
         ? Optional.empty()
@@ -171,8 +212,8 @@ final class Judge {
 
   /** Returns its plan, with a lookup for each step that its matches call for. */
   private RulePlan gatherFacts(
-      StoredInstance instance, Function<StoredSteps.Subject, @Nullable StoredInstance> stepOf) {
-    known.begin(instance, owner, lastChanceOf(instance));
+      StoredInstance instance, Function<StoredSteps.Subject, @Nullable StoredInstance> stepOf, long last) {
+    known.begin(instance, owner, last);
     RulePlan rule = instance.rule;
     int slot = rule.lookups().size();
     for (rule = rule.following(facts); slot < rule.lookups().size(); rule = rule.following(facts)) {
@@ -222,13 +263,14 @@ final class Judge {
   private void foldIfLarge(
       StoredInstance instance, Function<StoredSteps.Subject, @Nullable StoredInstance> stepOf) {
     if (moved != null
+        || isInDoubt(instance)
         || matchesOf(instance)
             < Math.max(LEAST_MATCHES_TO_FOLD, 2 * instance.matchesAfterFolding)) {
       return;
     }
     StoredFolding.fold(instance, known);
     if (!known.steps.isEmpty()) {
-      var _ = gatherFacts(instance, stepOf); // Fewer steps are called for now.
+      var _ = gatherFacts(instance, stepOf, lastChanceOf(instance)); // Fewer steps are called for now.
     }
     instance.matchesAfterFolding = matchesOf(instance);
   }

@@ -7,9 +7,7 @@ import obligo.migration.OldInstances;
 import obligo.model.Batch;
 import obligo.model.Epochs;
 import obligo.model.Event;
-import obligo.model.Evidence;
 import obligo.model.SavedEpochs;
-import obligo.model.Verdict;
 import obligo.protocol.InstanceId;
 import obligo.state.Tables;
 import obligo.verdicts.VerdictProducer;
@@ -76,17 +74,15 @@ public final class Recopier {
   }
 
   private int copy(ShelfKey key, int index) {
+    var id = new InstanceId(key.epoch(), key.entry(), key.rule());
     List<Event> all = eventsOf(key.epoch());
     Event trigger = inherited.trigger(key.epoch(), index);
     trigger = trigger == null && index < all.size() ? all.get(index) : trigger;
     if (trigger != null && producer.pending().triggers(key.epoch(), key.rule(), trigger)) {
       int delay = Math.max(LateTriggers.delayOf(saved, index), inherited.delay(key.epoch(), index));
-      return owner.adopt(
-          new InstanceId(key.epoch(), key.entry(), key.rule()), trigger, index, delay);
+      return owner.adopt(id, trigger, index, delay);
     }
-    producer
-        .shelved()
-        .decide(key, Verdict.UNDECIDED, new Evidence(null, PendingInstances.TRIGGER_LOST));
+    owner.giveUp(id, PendingInstances.TRIGGER_LOST);
     return 1;
   }
 

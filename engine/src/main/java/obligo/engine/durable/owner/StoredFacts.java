@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import obligo.engine.durable.rows.AskedRows;
 import obligo.engine.durable.rows.DurableContext;
 import obligo.engine.durable.rows.Source;
@@ -142,6 +143,34 @@ final class StoredFacts {
         addMatch(lookup.query(), found, at, found.report(at), slot);
       }
     }
+  }
+
+  /** Whether anything that could bear on the instance in hand will never be known. */
+  boolean readsAGap(StoredInstance instance) {
+    return hasAGap(instance) || steps.stream().map(Answering::row).anyMatch(this::hasAGap);
+  }
+
+  /** A close is a gap that has begun by the last epoch, even for a window that lies after it. */
+  private boolean hasAGap(StoredInstance row) {
+    AskedRows.Row early = forerunners.of(row.id);
+    for (Lookup lookup : row.lookups()) {
+      long to = Math.min(row.to(lookup), lastChance);
+      long from = Math.min(row.from(lookup), to);
+      if (sources.of(row, lookup).stream().anyMatch(it -> !it.heard().gapsIn(from, to).isEmpty())) {
+        return true;
+      }
+    }
+    return hasAnUnknownState(row, row.matches)
+        || (early != null && (!early.gaps().isEmpty() || hasAnUnknownState(row, early.matches())));
+  }
+
+  private boolean hasAnUnknownState(StoredInstance row, Matches all) {
+    return IntStream.range(0, all.size())
+        .anyMatch(
+            at ->
+                row.lookupOf(all, at).query() instanceof Query.States
+                    && all.value(at) == Matches.UNKNOWN
+                    && all.epoch(at) <= lastChance);
   }
 
   /** Whether a match that the store lacks for now may have called for this step. */

@@ -62,6 +62,9 @@ final class StoredInstance {
   /** By how many epochs its trigger came late. */
   int delay;
 
+  /** After a partition's loss: the saved events through this epoch are known to leave it open. */
+  long openThrough = -1;
+
   /** Each names its slot in place of an obligation. */
   Matches matches = new Matches();
 
@@ -132,7 +135,7 @@ final class StoredInstance {
     return lookupOf(matches, row);
   }
 
-  private Lookup lookupOf(Matches all, int row) {
+  Lookup lookupOf(Matches all, int row) {
     return step == null ? rule.lookups().get(all.obligation(row)) : step.lookup();
   }
 

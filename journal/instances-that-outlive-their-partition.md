@@ -1,0 +1,48 @@
+# Instances that outlive their partition
+
+**Problem.** After all copies of a partition were lost, `accept-loss` gave up every instance before its cut. An order with a month to go never got a verdict, though it could not have had one, and its owner still had its row.
+Nothing says which instances the lost log had closed. A row goes only some time after its verdict, and an instance has no row for its first 300 epochs.
+
+| option | why or why not |
+| --- | --- |
+| keep what an old copy of the partition had open | [tried](rare-faults-of-storage.md#attempts-that-failed). It halted nodes |
+| the log swallows their verdicts until the owner has judged every row through an epoch | the owner cannot say when that is, and a row that it overlooked would get a second verdict. One silent node would also cost all rows their verdicts |
+| put a row back only once it is known to be open | a shelf grows at its end only, so a row that waits for a silent node would keep all later ones off it |
+| **put all back at once, and let each row prove for itself that it had no verdict** | chosen, and the only one that was built. A row that is overlooked is merely still in doubt |
+
+## How it works
+
+1. The control log records `readThrough` with the loss: the later of the cut and an epoch that no node has ended. The partition passes it on with each lease.
+2. The owner's `Salvager` puts back every row of its store, and then the lasting instances of the epochs that it had not copied, from the journal. A `Return` record names them and says how far it has come, so a successor goes on from the shelf's end.
+3. Such a row is **in doubt**. The `Judge` evaluates it by the epochs through `readThrough` alone, as it does when a rule ends. If those decide it, it is retracted: the log closes it, and gives out no verdict.
+4. Once every node that it reads has answered that far and it is still open, the row notes this, and is judged like any other. Until then it is not folded.
+
+## Why no instance gets a second verdict
+
+Suppose that the lost log had a verdict for a row. An owner gives one for four reasons only.
+
+| reason | why the row is retracted |
+| --- | --- |
+| answers proved it, perhaps before a late event cast doubt on it | they were of epochs through `readThrough`, and more answers never undo a proof. If a journal has since lost or dropped such an epoch, the row reads a gap or an unknown state, which retracts it too |
+| its rule was abandoned, or had ended | the control log still has that version. If it was lost too, there is no `readThrough` |
+| its trigger came late, and was given up as it was declared | such an instance has no row, and late events are passed over in the journal |
+| its trigger was lost | it has no row to prove anything with, so `DurableOwner.giveUp` retracts it |
+
+A close is a gap without end, and decides windows that lie wholly ahead. So a gap in the last epoch counts for those too. From then on the shelf lets one verdict through, as it always does.
+
+The old machines of a partition may only have been cut off. If an owner still heard them, they could log a verdict by later events. So there is no `readThrough` unless every process had the newest deployment file, which shuts them out, before the nodes were asked.
+
+This assumes that no journal which was lost as well, and is then sent again, had been beyond both the cut and every other node. That is the case in which [nothing bounds what was judged](what-storage-must-assume.md#all-copies-are-gone).
+
+## What is still given up
+
+- Instances of `on epoch` and `on start`, which have no rows, and those of rules that are too short to be stored.
+- One that reads a gap or an unknown state, even if the gap is older than the loss. A row cannot tell a ledger's gap from a trimmed journal.
+- One of a late trigger that had no row yet.
+- All of them, if a process or a node does not answer `accept-loss`, or the control log was lost too.
+
+**Cost.** A row in doubt waits until all its nodes have reached `readThrough`, even if one of them decides it later by itself. If the store was never used, the whole journal's lasting instances are judged again.
+
+**Tests.** `SalvagedInstancesTest` loses a partition once or twice under six kinds of rule, restarts monitors between any two commits, and demands no second verdict and every first one. `AcceptedLossTest`'s marked test passes unchanged. Another of its tests had demanded that such an instance be missing, and now demands its verdict.
+
+**A wrong guess.** The first run of the new test kept nothing. Its deadlines were 300 epochs, and a rule lasts only from 600.
