@@ -57,9 +57,18 @@ The survivor answers from a second `JournalMachine`, which has taken its whole l
 
 **Cost.** Every stand-in now needs the survivor, and not only the first. What needs the node waits until the store is copied, which has not been timed for a large one. If that store is damaged too, it waits until the site is replaced.
 
+## A run under load
+
+A model that did not write this ran it once on real processes: three sites of two machines, ledgers at every node, and 200,000 stored orders that search a group of two, beside 100 instances that only silence decides.
+The survivor was paused for 1.5 s before its site was killed, and was itself killed then and again just after `lose-site`. Orders were filled before the loss, under the stand-in, and after the site was replaced.
+
+Every order was `met` once, the 100 were right, and no verdict was wrong or repeated. The stand-in had caught up within 20 s of the survivor's last kill. Only the 15 epochs from the pause on, which the survivor lacked, gave `undecided` or no verdict, [as is assumed](../what-storage-must-assume.md#a-site-with-most-of-the-copies).
+Sources and groups that need keepers were not part of that run.
+
 ## Still open
 
 What a stand-in hears for stored instances is only on its own disk. The next stand-in, or the node's successor, begins with the survivor's rows and asks again. If the other journals have been trimmed meanwhile, that time is a gap to it. Such an instance can still be decided by a later event, but not by silence. This is by reading, and has no marked test.
 
-To keep those journals would undo what `lose-site` is for. The first option above would close it.
+To keep those journals would undo what `lose-site` is for. The first option above would close it. So might a smaller design, which has not been built: the stand-in sends each commit to the survivor, which appends it to its log as a late entry of the dead leader's term. Any election then refuses further ones.
+That fails if the survivor's term is already later than its last entry. The successor would also start with a store that is ahead of its journal, which no monitor allows for today.
 A way round: replace the site's machines soon, and leave out `lose-site`.
