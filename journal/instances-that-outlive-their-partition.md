@@ -45,4 +45,7 @@ This assumes that no journal which was lost as well, and is then sent again, had
 
 **Tests.** `SalvagedInstancesTest` loses a partition once or twice under six kinds of rule, restarts monitors between any two commits, and demands no second verdict and every first one. `AcceptedLossTest`'s marked test passes unchanged. Another of its tests had demanded that such an instance be missing, and now demands its verdict.
 
+**On real processes.** In one run a node had 200,000 orders with 30 days to go, over half of them too young for the store. A tenth were filled, and half of those verdicts read. Then all was killed, and both partitions' folders deleted. One machine was killed again two seconds after `accept-loss`.
+The other 180,000 were filled afterwards. Each was `met` once, and none of the first tenth got a verdict again.
+
 **A wrong guess.** The first run of the new test kept nothing. Its deadlines were 300 epochs, and a rule lasts only from 600.

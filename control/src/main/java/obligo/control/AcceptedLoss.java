@@ -7,8 +7,8 @@ import obligo.formats.ByteWriter;
 import obligo.model.Epochs;
 
 /**
- * An operator's word that a partition goes on without what it has lost. It declares no instance of an
- * epoch before the <b>cut</b> from then on, since any of those may have had its verdict. {@code
+ * An operator's word that a partition goes on without what it has lost. It declares no instance of
+ * an epoch before the <b>cut</b> from then on, since any of those may have had its verdict. {@code
  * models/loss.pml} checks this.
  *
  * @param grant what the partition then holds. Its limit is the cut
@@ -54,7 +54,8 @@ public record AcceptedLoss(EpochGrant grant, long stamp, OptionalLong readThroug
   }
 
   static void writeOptional(Optional<AcceptedLoss> loss, ByteWriter out) {
-    out.writeVarint(loss.map(it -> it.readThrough.isPresent() ? BOUNDED : UNBOUNDED).orElse(ABSENT));
+    out.writeVarint(
+        loss.map(it -> it.readThrough.isPresent() ? BOUNDED : UNBOUNDED).orElse(ABSENT));
     if (loss.isPresent()) {
       loss.get().grant.write(out);
       out.writeVarint(loss.get().stamp);

@@ -16,13 +16,20 @@ import obligo.control.ControlRecord.Reopened;
  *     was found. Otherwise a partition's old machines may still be taking verdicts
  * @param done told why that cannot be, or nothing once all is logged
  */
-public record LossAcceptance(long stamp, OptionalLong present, boolean areReplacedShutOut, Consumer<Optional<String>> done) {
+public record LossAcceptance(
+    long stamp, OptionalLong present, boolean areReplacedShutOut, Consumer<Optional<String>> done) {
   /** The record for a partition that has halted under a sound control log. */
   LossAccepted of(int partition, ControlState state) {
     long cut = state.accountOf(partition).grant().limit();
     // A journal that was lost with the partition may have come as far as the cut.
     return new LossAccepted(
-        partition, cut, stamp, present.stream().filter(_ -> areReplacedShutOut).map(epoch -> Math.max(epoch, cut)).findAny());
+        partition,
+        cut,
+        stamp,
+        present.stream()
+            .filter(_ -> areReplacedShutOut)
+            .map(epoch -> Math.max(epoch, cut))
+            .findAny());
   }
 
   /**

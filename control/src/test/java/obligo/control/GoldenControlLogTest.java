@@ -67,7 +67,8 @@ class GoldenControlLogTest {
   @Test
   void soIsALossThatSaysHowFarItsVerdictsHadRead() {
     ControlState founded = empty.apply(empty.command(founding));
-    byte[] command = founded.command(List.of(new LossAccepted(1, 600, 1_000, OptionalLong.of(950))));
+    byte[] command =
+        founded.command(List.of(new LossAccepted(1, 600, 1_000, OptionalLong.of(950))));
     byte[] snapshot = founded.apply(command).snapshot();
 
     GOLDEN.pin("bounded-loss", command);

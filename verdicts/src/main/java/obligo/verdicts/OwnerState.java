@@ -152,7 +152,11 @@ final class OwnerState {
     }
     // Once the holder has sent anything, it has the pending set, and this is an old request.
     if (offset == 0) {
-      byte[] image = pendingImage().write(out -> ifShelved(out, shelf::describe)).write(lostVerdicts::write).toByteArray();
+      byte[] image =
+          pendingImage()
+              .write(out -> ifShelved(out, shelf::describe))
+              .write(lostVerdicts::write)
+              .toByteArray();
       var grant =
           new Message.Grant(
               request.nonce(), fencingToken, pending.rulebook().version(), image.length, 0, image);

@@ -316,7 +316,9 @@ public final class DurablePath implements Handover {
       }
       work += recopier.step(rowsAStep);
       work += recopier.next() == Epochs.FOREVER ? salvager.step(rowsAStep) : 0;
-      work += copier.copyUpTo(Math.min(Math.min(oldEnough, salvager.next()), recopier.next()), rowsAStep);
+      work +=
+          copier.copyUpTo(
+              Math.min(Math.min(oldEnough, salvager.next()), recopier.next()), rowsAStep);
       order.noteCopied(copier.next());
       work += owner.isConsistent() ? sources.askUpTo(endOfSaved, rowsAStep) : 0;
       work += sources.release(rowsAStep);

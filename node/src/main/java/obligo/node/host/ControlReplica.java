@@ -99,7 +99,8 @@ public final class ControlReplica implements AutoCloseable {
    * @param areReplacedShutOut see {@link LossAcceptance}
    * @param present see {@link LossAcceptance}. It is asked for only by the leader
    */
-  public Optional<String> acceptLoss(BooleanSupplier areReplacedShutOut, Supplier<OptionalLong> present) {
+  public Optional<String> acceptLoss(
+      BooleanSupplier areReplacedShutOut, Supplier<OptionalLong> present) {
     if (this.<Boolean>ask((_, leads) -> leads.accept(true)).isEmpty()) {
       return leaderSeat().isPresent()
           ? Optional.empty()
@@ -109,7 +110,8 @@ public final class ControlReplica implements AutoCloseable {
     OptionalLong epoch = present.get();
     long stamp = AcceptedLoss.stampAt(Instant.now().getEpochSecond());
     return this.<Optional<String>>ask(
-            (leading, done) -> leading.acceptLoss(new LossAcceptance(stamp, epoch, areShutOut, done)))
+            (leading, done) ->
+                leading.acceptLoss(new LossAcceptance(stamp, epoch, areShutOut, done)))
         .orElse(Optional.of("the control log waits for a partition, or has lost its leader"));
   }
 

@@ -111,7 +111,13 @@ final class Status {
     // The log comes first, since a journal learns of its own loss from it.
     Optional<String> refusal =
         host.acceptLossOfVerdicts(present)
-            .or(() -> host.controlLog().flatMap(log -> log.acceptLoss(() -> doAllHaveThisDeployment(request.token()), present)))
+            .or(
+                () ->
+                    host.controlLog()
+                        .flatMap(
+                            log ->
+                                log.acceptLoss(
+                                    () -> doAllHaveThisDeployment(request.token()), present)))
             .or(host::acceptLoss);
     if (refusal.isPresent()) {
       throw Problem.unavailable(refusal.get());

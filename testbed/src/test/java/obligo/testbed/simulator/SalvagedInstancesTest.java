@@ -190,7 +190,9 @@ class SalvagedInstancesTest {
 
     assertNoneIsRepeated();
     long from = cut + 1 - Rule.KEPT.after;
-    assertThat(cluster.verdicts("kept", 1, from, 200)).hasSize((int) (200 - from)).containsOnly(MET);
+    assertThat(cluster.verdicts("kept", 1, from, 200))
+        .hasSize((int) (200 - from))
+        .containsOnly(MET);
   }
 
   /** The ledgers go on for so many epochs before the operator acts. */

@@ -69,7 +69,8 @@ public final class Shelf {
         open--;
         hasFirstChanged |= key.equals(first);
         if (!Decisions.RETRACTED.equals(decision.evidence())) {
-          sink.accept(key.rule(), owner, key.epoch(), index, decision.verdict(), decision.evidence());
+          sink.accept(
+              key.rule(), owner, key.epoch(), index, decision.verdict(), decision.evidence());
         }
       }
     }

@@ -104,7 +104,8 @@ public final class DurableOwner {
     this.sources = sources;
     deadlines = new Deadlines(context.tables());
     steps = new StoredSteps(context, instances, sources, order);
-    judge = new Judge(context, pending, shelved.lostVerdicts(), instances, sources, steps, deadlines);
+    judge =
+        new Judge(context, pending, shelved.lostVerdicts(), instances, sources, steps, deadlines);
     review = new Review(context.tables(), instances);
   }
 

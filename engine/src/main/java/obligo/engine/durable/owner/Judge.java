@@ -212,7 +212,9 @@ final class Judge {
 
   /** Returns its plan, with a lookup for each step that its matches call for. */
   private RulePlan gatherFacts(
-      StoredInstance instance, Function<StoredSteps.Subject, @Nullable StoredInstance> stepOf, long last) {
+      StoredInstance instance,
+      Function<StoredSteps.Subject, @Nullable StoredInstance> stepOf,
+      long last) {
     known.begin(instance, owner, last);
     RulePlan rule = instance.rule;
     int slot = rule.lookups().size();
@@ -270,7 +272,8 @@ final class Judge {
     }
     StoredFolding.fold(instance, known);
     if (!known.steps.isEmpty()) {
-      var _ = gatherFacts(instance, stepOf, lastChanceOf(instance)); // Fewer steps are called for now.
+      var _ =
+          gatherFacts(instance, stepOf, lastChanceOf(instance)); // Fewer steps are called for now.
     }
     instance.matchesAfterFolding = matchesOf(instance);
   }

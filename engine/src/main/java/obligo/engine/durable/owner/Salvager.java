@@ -104,7 +104,8 @@ public final class Salvager {
     int work = 1;
     withRows.clear();
     for (InstanceId from = InstanceId.firstOf(epoch); from.epoch() == epoch; ) {
-      InstanceTable.Page page = instances.scan(from, StepOrder.afterInstancesOf(epoch), ROWS_A_PAGE);
+      InstanceTable.Page page =
+          instances.scan(from, StepOrder.afterInstancesOf(epoch), ROWS_A_PAGE);
       for (StoredInstance row : page.rows()) {
         withRows.add(new Instance(row.index, row.id.rule()));
         returnRow(row);
