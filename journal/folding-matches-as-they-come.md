@@ -33,8 +33,8 @@ The tests run in virtual time. The real runs had four shared cores and heaps of 
 | 12,000 matches under nested windows, in a heap of 256 KiB | 1.9 MB | under 0.14 MB |
 | a global sum of 80,000 amounts of 62 bits | 3.7 MB | under 1 MiB |
 | 30,000 deadlines in one epoch, at 0.1 ms each in the log | another rule is late | it is on time |
-| 500 refunds against 86,400 sales, on real processes | 16 verdicts in two minutes | not yet measured |
-| one instance with 5,000 payments a second, on real processes | an unrelated rule fell over 300 epochs behind | not yet measured |
+| 500 refunds against 86,400 sales, on real processes | 16 verdicts in two minutes | all 500 in 6 s |
+| one instance with 5,000 payments a second, on real processes | an unrelated rule fell over 300 epochs behind | at most 1 behind, sampled every 10 s |
 | the slowest canary beside a hot key at home, on a tenth of a core, seeds 1 and 46 | 549 and 533 ms | 492 and 477 ms |
 | the same at a group, seed 2 | 674 ms | 568 ms. Seeds 17 and 47 still take about 1.5 s |
 
@@ -47,6 +47,8 @@ The tests run in virtual time. The real runs had four shared cores and heaps of 
 - **A horizon first waited for all the steps of its span.** With every threshold set to 1 or 2, one simulated seed showed a verdict that waited for epochs that it did not need. It now moves on as soon as a fold halves its facts.
 - **Counting 600 bytes for each step** let too few one-step instances into a small room. The first step is now left to the estimate for the instance.
 - **Doubling the allowed failures** after each quick answer overshot, since the log stores them after it has answered. The limit now creeps up. That alone changed nothing: a row of deadlines names 4,096 instances, and all were judged in one step.
+- **A rest as long as the judgement fed on itself.** On real processes, the instance with 5,000 payments a second was judged twice in a row for the same news, and then rested. So ever more steps were open, 22,000 after 30 s, and the unrelated rule was up to 20 epochs behind.
+  It is now judged once in a step, and rests for at most 200 ms. About 500 steps then stay open. The two changes were measured only together.
 - **For hot keys, declining early gained little by itself** (549 to 543 ms, and 674 to 578). Giving way gained 20 to 50 ms at home.
   Making undeclinable batches patient took the longest step of one seed from 15,700 units of work to 6,800.
 
@@ -57,8 +59,9 @@ One waited for a silent node that it did not need, which a horizon allows.
 
 ## What is left
 
-- **One judgement still cannot be interrupted.** In the heap a horizon bounds it, but for one huge epoch. A stored instance reads all its open steps each time, at about 10 µs each. With their node silent for 17 s, 72,000 had piled up, and each epoch took 0.5 s.
+- **One judgement still cannot be interrupted.** In the heap a horizon bounds it, but for one huge epoch. A stored instance reads all its open steps each time, at 10 µs each in the simulator and about 25 on real processes. With their node silent for 17 s, 72,000 had piled up, and each epoch took 0.5 s.
   A horizon in the store would have to hold back the journals and ask again. Giving each span of matches a row of its own would be better, and changes the format.
 - An instance with a horizon is late by its steps' window, and while a node that its span needs is silent.
+- The obligation of a step that is done stays in its settler's store until its window ends.
 - A `distinct` keeps each different value. An aggregate whose window slides further than a quarter of its length keeps a row for each epoch and node.
 - Only instances in the heap get totals from a settler, and only about one node. Each new batch reads the key's past again.

@@ -14,7 +14,9 @@ final class OwnerPacing {
   /** It may begin with one part in so many of the node's window of failures. */
   private static final int FIRST_PART = 8;
 
-  private static final int LONGEST_REST_MS = 2_000;
+  /** Enough for other rules to catch up. A longer one would let more steps pile up meanwhile. */
+  private static final int LONGEST_REST_MS = 200;
+
   private static final long NONE = -1;
 
   private final VerdictProducer producer;
@@ -61,8 +63,8 @@ final class OwnerPacing {
    * Comes after judging.
    *
    * @param failures a running count of the stored instances that were not met
-   * @param wasLong whether one judgement took far more than a step should. Other work then gets as
-   *     long to itself, and the next judgement takes more news at once
+   * @param wasLong whether one judgement took far more than a step should. Other work then gets
+   *     some time to itself
    */
   void noteJudged(long failures, boolean wasLong, long nowMs) {
     longStepAtMs = wasLong ? nowMs : NONE;
