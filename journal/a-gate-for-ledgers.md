@@ -37,3 +37,21 @@ So the gate needs proof that a pause will help. Twice a second, an owner with an
 
 Two tests of the old core filled a node with deadlines of a day, for which no ledger is refused any more. `BackpressureTest.aFullNodeTakesTheEventsThatEndItsInstancesAtOnce` and `SmallHeapTest.aFullNodeSaysHowToAbandonARuleAndThatMakesRoom` now use 500 and 590 epochs, and assert the same.
 `aLedgerThatNobodyWaitsForStaysRefused` had a window of 600 epochs, the shortest that the store takes. Since the store takes those at once in a shortage, that ledger needs no refusal. The test now has 599, and its neighbour checks that 600 is let in.
+
+## One gate
+
+The rule for a busy monitor lay outside the gate, so the simulator never ran it, and a slow hub slowed nobody. `IngestGate` now gives every reason of a monitor's, and `status` repeats it.
+
+| what is short | the ledger is refused |
+| --- | --- |
+| room for instances, or for the keys of states | as above |
+| the monitor's own time, or its log's | while it is over 600 epochs ahead. A monitor is short of time if for a second it has mostly had work left, unless it is held up by an absent node |
+| the time of a hub or node that it asks | while it is over 1,200 epochs ahead of an instance that has waited 30 s for a [slow peer](a-slow-peer-is-not-absent.md), if the nodes that it awaits have its epochs |
+
+Epochs with no events are now always taken. In `OverloadGateTest`, at about twice the load, the ledger is held to those leads. The last 100 s gave 2,864 verdicts with a slow owner and 2,304 with a slow hub, and the first 2,316 and 2,104. A slow log has no test.
+
+A probe now stays open, and says how far its node is. That ended [refusals in vain](bugs/a-node-that-fell-silent-ahead.md). Three things failed on the way:
+
+- **To probe every awaited node.** Under a slow hub all owners did so at once, for every member of their groups. An owner now probes a sample of about 16, those known to be late first. So it can be refused in vain, for up to 90 s, if the sample misses a node that has stopped.
+- **Probes of 200 epochs, sent when needed.** They queue at the slow hub like all else, and were out of date when they came back.
+- **To call a node stopped after 1 s.** Two full nodes that await each other then hid each other's overflow before either ledger had insisted for its 2 s, and got 212 epochs of 500 through. It is now 3 s.

@@ -12,3 +12,5 @@ Found by `SilentLedgerTest`, which failed now and then on busy cores.
 
 **That test no longer guards this.** Short instances now stay parked for ten minutes before they are stored, so it ages them first, and the work of parking is long over by then.
 A variant that leapt as soon as the monitor had opened them got 429. We take that for the monitor's own work, before the other node counted as absent, but did not prove it. To count parked instances as holding the monitor up did not change it. A strict test needs to see when parking begins, which nothing shows from outside.
+
+**A strict test again.** The count of work is now the monitor's own, so the simulator has it. `OverloadGateTest.earlierWorkGetsNoLedgerRefusedOnceItsMonitorIsHeldUpByASilentNode` sees the ledger refused until that moment, and let in from then on.

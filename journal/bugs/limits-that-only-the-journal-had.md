@@ -14,7 +14,7 @@ A hub needs a grant for each epoch, and [longer grants were tried](u10-grants-th
 | --- | --- | --- |
 | [One member's matches](../mechanisms/new-core-keys-and-heaps.md) for a batch at a hub | `HubLimitsTest.aMembersMatches…` | 1.8 MB in a heap of 1 MiB, for 300,000 |
 | Those that wait there for an owner | `HubLimitsTest.soDoThoseForAnOwner…` | about 3 bytes more for each, past the heap's size |
-| Epochs of one instance each that wait for an absent node, if they come at 100 times the usual pace. The room counts less than they take | `WeighedMonitorsTest.epochsThatWait…` | 3.1 MB in a heap of 8 MiB, where the old core kept under 2.9. It was 6.1 MB when the test was ported, and no more after 60,000 epochs. At the usual pace, 0.5 MB |
+| Epochs of one instance each that wait for an absent node, if they come at 100 times the usual pace. The room counts less than they take | `WeighedMonitorsTest.epochsThatWait…` | 3.7 MB in a heap of 8 MiB, where the old core kept under 2.9. To count half as much again for each parked epoch made it 5.7, for a reason that is unknown. It was 6.1 MB when the test was ported, and no more after 60,000 epochs. At the usual pace, 0.5 MB |
 | The questions of every version | only that of [H63](h63-every-version-keeps-its-rules.md), which weighs all that a version keeps | |
 | An `on epoch` rule [keeps](../mechanisms/durable-path.md#limits) a row for each epoch of its window in its hub's heap, and each value of a `distinct` or each event that a step binds | **none** | |
 | Beyond 4 MiB of checkpoint it holds back all journals | `HubLimitsTest.soDoesOneWhoseMatches…` | no trimming with 500,000 matches, unlike with 100 |

@@ -3,12 +3,16 @@ package obligo.engine.catchup;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import obligo.engine.gate.IngestGate.Shortage;
 import obligo.engine.gate.Overflow;
+import obligo.engine.owner.Awaited;
 import obligo.engine.owner.InstanceHolder;
 import obligo.engine.owner.SlowLanes.Rule;
 import obligo.engine.owner.Waits;
@@ -18,6 +22,7 @@ import obligo.language.Trigger;
 import obligo.model.Epochs;
 import obligo.planner.RulePlan;
 import obligo.protocol.Answers;
+import obligo.protocol.Coverage;
 import obligo.protocol.Peers;
 
 /**
@@ -37,6 +42,11 @@ final class Overflows {
 
   /** So many of the slabs and jobs that await slow peers stand for them all. */
   private static final int SAMPLED_HOLDERS = 8;
+
+  /** All owners probe at once, so to probe every member would cost the nodes squared. */
+  private static final int MOST_PROBES = 16;
+
+  private static final int PROBES_OF_A_GROUP = 3;
 
   private final OwnerContext owner;
   private final Supplier<List<InstanceHolder>> holders;
@@ -72,25 +82,48 @@ final class Overflows {
     long first = waiting.values().stream().reduce(Epochs.FOREVER, Math::min);
     boolean isLong = first < longBefore;
     long needed = isLong ? first + LONGEST_NEAR_WINDOW : nextEpoch - 1 - Waits.OVERDUE_EPOCHS;
-    List<Absence> awaited =
-        holders.get().stream()
-            .map(InstanceHolder::awaitedByOne)
-            .filter(each -> !each.isEmpty())
-            .map(Absence::of)
-            .toList();
-    boolean wouldHelp = !awaited.isEmpty();
-    for (Absence absence : awaited) {
-      for (Absence.Source source : absence.sources()) {
-        if (source.node() != owner.node()) {
-          Progress progress =
-              probed.computeIfAbsent(source, _ -> new Progress(source, absence.probe(), needed));
-          wouldHelp &= progress.through >= needed && (isLong || progress.goesOn());
-        }
-      }
-    }
+    boolean wouldHelp = goOn(needed, isLong);
     Set<Integer> types = waiting.keySet().stream().map(this::typeOf).collect(toUnmodifiableSet());
     Shortage shortage = late.isEmpty() ? Shortage.INSTANCES : Shortage.PEERS_TIME;
     return wouldHelp ? new Overflow(types, isLong, shortage) : Overflow.NONE;
+  }
+
+  /** Whether a sample of the awaited nodes has reached an epoch, and if need be still moves. */
+  private boolean goOn(long needed, boolean mayStand) {
+    Map<Absence.Source, Awaited> sample = new LinkedHashMap<>();
+    holders.get().stream()
+        .takeWhile(_ -> sample.size() < MOST_PROBES)
+        .forEach(holder -> holder.awaitedByOne().forEach(each -> addFewOf(each, sample)));
+    boolean doAll = !sample.isEmpty();
+    sample.keySet().removeIf(source -> source.node() == owner.node());
+    if (probed.size() > MOST_PROBES) {
+      probed.forEach(
+          (source, progress) -> {
+            if (!sample.containsKey(source)) {
+              progress.inquiry.cancel();
+            }
+          });
+      probed.keySet().retainAll(sample.keySet());
+    }
+    for (var each : sample.entrySet()) {
+      Progress progress =
+          probed.computeIfAbsent(
+              each.getKey(), source -> new Progress(source, each.getValue(), needed));
+      doAll &= progress.through >= needed && (mayStand || progress.goesOn());
+    }
+    return doAll;
+  }
+
+  /** Those that are known to be late come first. */
+  private static void addFewOf(Awaited awaited, Map<Absence.Source, Awaited> sample) {
+    IntStream late =
+        Stream.of(awaited.batch().lateAt(awaited.row()))
+            .filter(each -> each.through() < awaited.to())
+            .mapToInt(Coverage.Late::node);
+    IntStream.concat(late, awaited.nodes().stream())
+        .limit(PROBES_OF_A_GROUP)
+        .forEach(
+            node -> sample.putIfAbsent(new Absence.Source(awaited.participant(), node), awaited));
   }
 
   /** For when no pause of the ledger is called for. */
@@ -137,7 +170,8 @@ final class Overflows {
     private long advancedAtMs = Long.MIN_VALUE;
 
     /** It learns nothing of a node that has yet to reach this epoch. */
-    Progress(Absence.Source source, Absence.Probe probe, long epoch) {
+    Progress(Absence.Source source, Awaited awaited, long epoch) {
+      var probe = Absence.Probe.of(awaited.batch().obligations(), awaited.row());
       from = Math.max(0, epoch);
       inquiry = owner.peers().ask(source.participant(), probe.onFrom(source.node(), from), this);
     }

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ParkedInstances {
   /** Here and in the pending set. */
-  private static final int EPOCH_BYTES = 768;
+  private static final int EPOCH_BYTES = 512;
 
   private static final int INSTANCE_BYTES = 2 * Integer.BYTES;
 

@@ -5,9 +5,11 @@ import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import obligo.backtest.Budget;
 import obligo.backtest.Capacity;
 import obligo.engine.NodeMonitor;
+import obligo.model.Epochs;
 import obligo.model.Event;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +41,28 @@ class OverloadGateTest {
     assertThat(early).as("verdicts of the first 1,000 epochs").isLessThan(RATE * 650);
     assertThat(cluster.verdicts() - before).as("the last").isGreaterThan(early * 9 / 10);
     assertThat(cluster.nextEpoch(A) - cluster.verdicts() / RATE).as("its lead").isLessThan(1_400);
+  }
+
+  /** The owner begins to probe once its instances have waited for 30 s, at about epoch 600. */
+  @Test
+  void theProbesOfALargeGroupCostASlowHubLittle() {
+    int[] members = IntStream.range(1, 40).toArray();
+    var cluster =
+        new SmallCluster(
+            IntStream.range(0, 40).mapToObj(node -> "n" + node).toList(),
+            "rule r on r: req at n0 expect not ack(k == r.k) at others",
+            Budget.DEFAULT);
+    cluster.failOver(40, withMicrosAUnit(4_000));
+    cluster.failOver(40, new Budget(Budget.DEFAULT.heapBytes(), 10_000));
+    long[] probes = {0};
+    cluster.beforeAnOwnerAsks(batch -> probes[0] += batch.lastEpoch() == Epochs.FOREVER ? 1 : 0);
+
+    for (int epoch = 0; epoch < 900; epoch++) {
+      cluster.seal(A, requests(cluster, 50));
+      cluster.idle(1, members);
+    }
+
+    assertThat(probes[0]).isBetween(1L, 32L);
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
@@ -59,6 +60,16 @@ final class SmallCluster {
     }
   }
 
+  /** It is static for the same reason. */
+  private static final class NodeListener implements SessionMeter {
+    Consumer<Obligations> whenAsked = _ -> {};
+
+    @Override
+    public void asked(Obligations batch) {
+      whenAsked.accept(batch);
+    }
+  }
+
   final VirtualCluster virtual;
   private final Topology topology;
   private final Budget usualBudget;
@@ -68,6 +79,7 @@ final class SmallCluster {
   private final Map<Integer, Budget> budgets = new HashMap<>();
   private final Map<Integer, Capacity> capacities = new HashMap<>();
   private final HubListener hubListener = new HubListener();
+  private final NodeListener nodeListener = new NodeListener();
   private long hubAnsweredMs = -1;
   private int term;
   private boolean storesNothing;
@@ -120,7 +132,7 @@ final class SmallCluster {
 
           @Override
           public SessionMeter listenerOf(Address seat) {
-            return layout.isHub(seat.participant()) ? hubListener : SessionMeter.NONE;
+            return layout.isHub(seat.participant()) ? hubListener : nodeListener;
           }
         };
     virtual =
@@ -247,6 +259,10 @@ final class SmallCluster {
             task.run();
           }
         };
+  }
+
+  void beforeAnOwnerAsks(Consumer<Obligations> listener) {
+    nodeListener.whenAsked = listener;
   }
 
   Monitor monitor(int node) {
