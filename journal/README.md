@@ -69,6 +69,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Clearing a backlog](clearing-a-backlog.md)
 - [One index of the past](one-index-of-the-past.md)
 - [Naming busy keys](naming-busy-keys.md)
+- [A slow peer is not an absent one](a-slow-peer-is-not-absent.md)
 - [A gate for ledgers](a-gate-for-ledgers.md)
 - [Attacks on stored instances, backlogs and the gate](attacks-on-stored-instances-and-backlogs.md)
 - [This core against the old one, on fresh workloads](one-core-against-the-old.md)
