@@ -33,7 +33,10 @@ The distance is the shortest round trip of a pulse, which waits for no disk. Wit
 | as built | 93 ms | 110 ms | 6,226 |
 
 On real processes, `site-calm --sites 3 --apart 40 --nodes 6 --journal local --rate 100 --calm 20 --lean --crowded --seed 5150` kept the cores 79 to 100% busy, and so showed little: a median of 356 ms before and 351 after, and a longest warm wait of 0.66 and 0.63 s. The log's processes sent 59 and 70 kB a second.
-The first of those runs also lost a process: a witness of a close listed its folder while another call renamed a draft there. `CloseWitnessesTest` has that.
+With `--nodes 4 --rate 50 --calm 35` they were half busy, and every promise held both times: a median of 262 ms before and 257 after, and a longest warm wait of 0.47 and 0.44 s. The later build had other changes too.
+So a quiet cluster has not won the round trip back. Probably its records come once in each epoch, and seldom find an append on its way. The gain is for a partition that is proposed to all the time, which was not run on real processes.
+
+The first run of all also lost a process: a witness of a close listed its folder while another call renamed a draft there. `CloseWitnessesTest` has that.
 
 **Tests.** `DistantFollowersTest`, `AppendWindowTest`, and `RandomFaultsTest` with `-Dapart=20`, which was run once and held.
 
