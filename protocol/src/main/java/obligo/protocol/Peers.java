@@ -28,6 +28,14 @@ public interface Peers {
   Inquiry ask(int participant, Obligations batch, Listener listener);
 
   /**
+   * The same for a hub that asks a node. The batch may travel through the node's own hub, which
+   * changes nothing in its answers.
+   */
+  default Inquiry forward(int node, Obligations batch, Listener listener) {
+    return ask(node, batch, listener);
+  }
+
+  /**
    * Whom to ask about one node: the node, or a hub if this monitor has so little to ask that it
    * should share the packets of others. Either gives the same answers.
    */

@@ -60,6 +60,9 @@ final class Agenda {
 
   private record Lane(Era era, int kind) {}
 
+  /** The first node to take its turn is two epochs ahead of the rest. */
+  private static final int STRAGGLER_EPOCHS = 3;
+
   private static final int BUNCH = 32;
   private static final int FORWARDED_BYTES = 64;
   private static final long DROP_MS = 400;
@@ -183,6 +186,13 @@ final class Agenda {
   /** Notes that a node has reached an epoch. */
   void noteEpoch(int node, long epoch) {
     present.note(node, epoch);
+  }
+
+  /** Notes that a node which had answered through this epoch has got further. */
+  void noteProgressFrom(long epoch) {
+    if (epoch <= present.newest() - STRAGGLER_EPOCHS) {
+      rounds.noteStraggler();
+    }
   }
 
   /** The newest epoch that some node has told of, or -1. No answer rests on it. */

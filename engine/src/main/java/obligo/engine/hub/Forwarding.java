@@ -124,7 +124,7 @@ final class Forwarding {
     for (int member = 0; member < members.length; member++) {
       int node = members[member];
       byNode[node].enrol(group, member, agenda.expectReply(node, firstEpochs[member]));
-      inquiries.add(peers.ask(node, byNode[node].finish(), byNode[node]));
+      inquiries.add(peers.forward(node, byNode[node].finish(), byNode[node]));
     }
     for (RoutedBatch batch : unsent) {
       Reader reader = requireNonNull(batch.readers[kind]);

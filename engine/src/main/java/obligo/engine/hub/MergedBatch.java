@@ -38,6 +38,7 @@ final class MergedBatch implements NodeListener {
   private int member;
   private @Nullable Runnable onFirstAnswer;
   private long lastEpoch;
+  private long heardThrough;
 
   /** The rows that need no more, since they have their one match or are declined. */
   private final BitSet satisfied;
@@ -110,7 +111,10 @@ final class MergedBatch implements NodeListener {
     if (onFirstAnswer != null) {
       onFirstAnswer.run();
       onFirstAnswer = null;
+    } else if (through > heardThrough) {
+      agenda.noteProgressFrom(heardThrough);
     }
+    heardThrough = through;
     // A batch that has ended by its matches says nothing of how far the node is.
     boolean isTelling = through < Epochs.FOREVER || satisfied.cardinality() < merged.size();
     agenda.noteEpoch(node, isTelling ? Math.min(reach, lastEpoch) : -1);

@@ -221,6 +221,8 @@ final class Rendezvous implements Legs.Leg {
     private void advance(long covered, long reached, int rows) {
       if (through < from) {
         agenda.rounds().noteLateReply();
+      } else if (covered > through) {
+        agenda.noteProgressFrom(through);
       }
       rowsFed += Math.max(1, rows);
       epochsFed += reached - reach;

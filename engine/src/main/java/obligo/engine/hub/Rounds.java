@@ -15,7 +15,8 @@ import obligo.protocol.Peers;
  * </pre>
  *
  * <p>A node that is slow misses the round, and its news begins another. One that is known to be
- * late is not waited for at all.
+ * late is not waited for at all. A <b>straggler</b> has missed a whole turn, and its news has no
+ * time left for a round: its answers are passed on at once, and its obligations hardly wait.
  */
 final class Rounds {
   /** A save, a link between sites and a busy node's work differ by about so much. */
@@ -32,6 +33,9 @@ final class Rounds {
 
   /** Both hurry and lateness are forgotten so long after they last showed. */
   private static final long MEMORY_MS = 2_000;
+
+  /** An overloaded hub has stragglers all the time, and hurries for one only so often. */
+  private static final long STRAGGLER_EVERY_MS = 100;
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -55,6 +59,9 @@ final class Rounds {
   /** Whether a reply has missed its round, so that some owners have waited long enough. */
   private boolean hasLateReply;
 
+  private boolean hasStraggler;
+  private long nextStragglerMs = Long.MIN_VALUE;
+
   Rounds() {
     lateUntilMs.defaultReturnValue(Long.MIN_VALUE);
   }
@@ -67,6 +74,14 @@ final class Rounds {
    */
   Act advance(long timeMs, long newsAtMs, Peers peers) {
     nowMs = timeMs;
+    boolean mustHurry = hasStraggler && nowMs >= nextStragglerMs && !isHurried();
+    hasStraggler = false;
+    if (mustHurry) {
+      nextStragglerMs = nowMs + STRAGGLER_EVERY_MS;
+      // Answers leave now, and must not cut the next turn's gathering short.
+      hasLateReply |= newsAtMs != Long.MIN_VALUE && newsAtMs <= nowMs;
+      return Act.ANSWER;
+    }
     if (answerAtMs != NEVER) {
       if (awaitedReplies > 0 && nowMs < answerAtMs) {
         return Act.WAIT;
@@ -126,6 +141,10 @@ final class Rounds {
   /** Notes an answer that owners have waited for since an earlier round. */
   void noteLateReply() {
     hasLateReply = true;
+  }
+
+  void noteStraggler() {
+    hasStraggler = true;
   }
 
   /** Notes that something is being served which has no time for rounds. */

@@ -116,6 +116,8 @@ public final class Router implements Answerer {
     (isOld(batch) ? backlog : arrivals).add(new Arrival(batch, reply));
     if (batch.isUrgent()) {
       agenda.rounds().hurry();
+    } else if (batch.isOverdue()) {
+      agenda.rounds().noteStraggler();
     }
   }
 

@@ -16,8 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A batch that this monitor has asked of a peer. It outlives their sessions. */
 final class OutgoingBatch {
+  static final int NO_RELAY = -1;
 
-  final int peer;
+  int peer;
+
+  /** The hub through which it goes to its node, whenever that hub is not silent. */
+  int relay = NO_RELAY;
 
   final Obligations obligations;
 
@@ -36,6 +40,7 @@ final class OutgoingBatch {
   /** The positions of its last few matches, for {@linkplain Echoes an echo}. */
   int[] lastRows = IntArrays.EMPTY_ARRAY;
 
+  /** Whether a router answers it. A hub that only relays gives a node's answers. */
   private final boolean isOfAHub;
 
   private final long askedIn;

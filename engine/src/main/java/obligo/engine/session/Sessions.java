@@ -104,7 +104,18 @@ public final class Sessions implements Peers {
   /** A backlog comes in bursts, which are less than this apart. */
   private static final int BACKLOG_MS = 3_000;
 
+  /** A relayed batch waits so long for those of other hubs, which may be in other sites. */
+  private static final int RELAYED_ASK_MS = 22;
+
+  /** A relayed answer waits so long for those of other nodes. */
+  private static final int RELAYED_ANSWER_MS = 15;
+
   private static final int FEW_HUBS = 4;
+
+  /** A hub is probed after a second, and is silent once it has ignored that for so long. */
+  private static final int SILENT_MS = 300;
+
+  private static final List<OutgoingBatch> NO_BATCHES = List.of();
   private static final long NO_NEWS = Long.MAX_VALUE;
 
   private record HandedBack(OutgoingBatch batch, long dueMs) {}
@@ -130,6 +141,7 @@ public final class Sessions implements Peers {
   /** The peers whose messages wait for keys. */
   private final BitSet holding = new BitSet();
 
+  private final BitSet silentHubs = new BitSet();
   private final Turns turns;
   private final ThinFlows flows;
   private final Reasking reasking;
@@ -155,7 +167,7 @@ public final class Sessions implements Peers {
     sessions = new Session[layout.capacity()];
     nextBatch = new long[sessions.length];
     turns = new Turns(layout, self);
-    flows = new ThinFlows(layout.capacity());
+    flows = new ThinFlows(layout);
     reasking = new Reasking(host.rowsAskedAgainAtOnce());
     transport = new Transport(layout, self, wire, new Streams());
   }
@@ -180,6 +192,9 @@ public final class Sessions implements Peers {
         holding.clear(peer);
         transport.spoil(peer, String.valueOf(malformed.getMessage()), nowMs);
       }
+    }
+    if (layout.isHub(self)) {
+      reviewRelays();
     }
     reasking.release(nowMs, this::askForTheRest);
     while (!handedBack.isEmpty() && handedBack.element().dueMs <= nowMs) {
@@ -250,11 +265,16 @@ public final class Sessions implements Peers {
       with(peer).channel.write(notice);
       transport.sendBy(peer, nowMs + UNAWAITED_MS);
     } else {
-      send(peer, notice, layout.isHub(self) ? 0 : Turns.LONGEST_WAIT_MS);
+      // The watermarks that a hub relays for an ended epoch follow at once.
+      int atAHubMs = notice instanceof Notice.Ended && areHubs(peer) ? RELAYED_ANSWER_MS : 0;
+      send(peer, notice, layout.isHub(self) ? atAHubMs : Turns.LONGEST_WAIT_MS);
     }
   }
 
-  /** A key's own hub has mostly had it from others, so there it takes a third of the bits. */
+  /**
+   * An owner's own hub is written to anyway. A key's own hub has mostly had the key from others, so
+   * there it takes a third of the bits.
+   */
   @Override
   public int routeTo(int node, long keyHigh) {
     // A closed node sends hubs no packets that a thin flow could ride on.
@@ -262,15 +282,19 @@ public final class Sessions implements Peers {
       return node;
     }
     int ofKey = layout.hub(KeyDigest.partition(keyHigh, layout.partitions()));
-    return with(ofKey).channel.guessesKeys() ? ofKey : hubNear(node);
+    if (with(ofKey).channel.guessesKeys()) {
+      return ofKey;
+    }
+    return flows.isWide() ? hubNear(node) : layout.hubOf(self);
   }
 
   /**
-   * The node's hub or its neighbour, which is mostly of the same site. Each owner uses only one of
-   * such a pair, and so is answered by half of the hubs, while each node is asked by two.
+   * The hubs stand in a square, and this one is in the owner's column and the node's row, which is
+   * mostly of the node's site. So either deals with only about the root of their number.
    */
   private int hubNear(int node) {
-    int partition = (layout.partitionOf(node) & -2) | (layout.partitionOf(self) & 1);
+    int width = (int) Math.sqrt(layout.partitions());
+    int partition = layout.partitionOf(node) / width * width + layout.partitionOf(self) % width;
     boolean savesPackets = layout.partitions() > FEW_HUBS && partition < layout.partitions();
     return savesPackets ? layout.hub(partition) : layout.hubOf(node);
   }
@@ -279,25 +303,72 @@ public final class Sessions implements Peers {
   public Inquiry ask(int participant, Obligations batch, Listener listener) {
     if (turns.areOver() || host.isUrgent(batch)) {
       batch.setUrgent();
+    } else if (turns.hasStalled(nowMs)) {
+      batch.setOverdue();
     }
     noteAge(turns.areOver() ? 0 : turns.present() - batch.lastEpoch());
-    long id = nextBatch[participant]++;
+    if (participant != self && !layout.isHub(self)) {
+      flows.count(batch, nowMs);
+      meter.asked(batch);
+    }
+    return send(open(participant, batch, listener), waitMs(participant, batch));
+  }
+
+  /** A thin flow goes through its node's own hub, unless the node writes to this one anyway. */
+  @Override
+  public Inquiry forward(int node, Obligations batch, Listener listener) {
+    int relay = layout.hubOf(node);
+    flows.count(batch, nowMs);
+    boolean mayWait = !batch.isUrgent() && !batch.isPatient() && !host.isUrgent(batch);
+    if (relay == self || !mayWait || !flows.isWorthRelaying(node)) {
+      return ask(node, batch, listener);
+    }
+    OutgoingBatch asked = open(silentHubs.get(relay) ? node : relay, batch, listener);
+    asked.relay = relay;
+    return send(asked, 0);
+  }
+
+  private OutgoingBatch open(int peer, Obligations batch, Listener listener) {
+    boolean isOfARouter = layout.isHub(peer) && !areHubs(peer);
     var asked =
-        new OutgoingBatch(
-            id, participant, layout.isHub(participant), batch, listener, turns.present());
-    outgoing.put(keyOf(participant, id), asked);
-    if (participant == self) {
+        new OutgoingBatch(nextBatch[peer]++, peer, isOfARouter, batch, listener, turns.present());
+    outgoing.put(keyOf(peer, asked.id()), asked);
+    return asked;
+  }
+
+  /** Whether this monitor and a peer are two hubs, which ask each other only to relay. */
+  private boolean areHubs(int peer) {
+    return peer != self && layout.isHub(peer) && layout.isHub(self);
+  }
+
+  private Inquiry send(OutgoingBatch asked, int waitMs) {
+    if (asked.peer == self) {
       asked.hasLeft = true;
       toSelf.add(asked.ask());
     } else {
-      if (!layout.isHub(self)) {
-        flows.count(batch, nowMs);
-        meter.asked(batch);
-      }
-      int waitMs = batch.isOverdue() ? 0 : waitMs(participant, batch);
-      sendWithin(participant, waitMs, batch.size(), session -> session.ask(asked));
+      Obligations batch = asked.obligations;
+      sendWithin(
+          asked.peer, batch.isOverdue() ? 0 : waitMs, batch.size(), session -> session.ask(asked));
     }
     return () -> cancel(asked);
+  }
+
+  /** Asks the nodes of a silent hub directly, until it is back. */
+  private void reviewRelays() {
+    boolean hasChanged = false;
+    for (int hub = layout.hub(0); hub < layout.participants(); hub++) {
+      boolean isSilent = transport.silenceMs(hub, nowMs) >= SILENT_MS;
+      hasChanged |= isSilent != silentHubs.get(hub);
+      silentHubs.set(hub, isSilent);
+    }
+    for (OutgoingBatch asked : hasChanged ? List.copyOf(outgoing.values()) : NO_BATCHES) {
+      if (asked.relay != OutgoingBatch.NO_RELAY) {
+        int peer = silentHubs.get(asked.relay) ? asked.obligations.nodes()[0] : asked.relay;
+        if (peer != asked.peer) {
+          askAgainWhole(asked, peer);
+        }
+      }
+    }
   }
 
   private void cancel(OutgoingBatch asked) {
@@ -391,6 +462,9 @@ public final class Sessions implements Peers {
   }
 
   private int waitMs(int peer, Obligations batch) {
+    if (areHubs(peer)) {
+      return RELAYED_ANSWER_MS;
+    }
     return batch.isUrgent() || layout.isHub(self)
         ? 0
         : layout.isHub(peer) ? Turns.LONGEST_WAIT_MS : ROUND_MS;
@@ -411,7 +485,7 @@ public final class Sessions implements Peers {
   /** Sends an answer. {@code told} is how far the batch's last went, or null if it is the first. */
   void answer(Session session, IncomingBatch batch, Answers answers, @Nullable Coverage told) {
     boolean isAwaited =
-        layout.isHub(session.peer)
+        (layout.isHub(session.peer) && !layout.isHub(self))
             ? told == null || (!batch.isFollowing() && told.through() < turns.lastEpoch())
             : told == null && batch.isOverdue();
     boolean mayRest =
@@ -507,7 +581,7 @@ public final class Sessions implements Peers {
     for (var message = channel.next(nowMs); message != null; message = channel.next(nowMs)) {
       LongSet doubted = session.witnesses.doubted(message, id -> rowsAsked(peer, id), nowMs);
       falseMatches += doubted.isEmpty() ? 0 : 1;
-      doubted.forEach(id -> askAgainWhole(peer, id));
+      doubted.forEach(id -> askAgainWhole(outgoing.get(keyOf(peer, id)), peer));
       message.frames().forEach(frame -> take(peer, frame));
     }
     session.isTorn = false;
@@ -523,10 +597,10 @@ public final class Sessions implements Peers {
   }
 
   /** What a node has answered so far stands, as it would if the node had restarted. */
-  private void askAgainWhole(int peer, long id) {
-    OutgoingBatch asked = outgoing.get(keyOf(peer, id));
+  private void askAgainWhole(@Nullable OutgoingBatch asked, int peer) {
     if (asked != null) {
       cancel(asked);
+      asked.peer = peer;
       asked.renumber(nextBatch[peer]++);
       outgoing.put(keyOf(peer, asked.id()), asked);
       sendWithin(peer, 0, 0, session -> session.ask(asked));
@@ -535,7 +609,10 @@ public final class Sessions implements Peers {
 
   private void take(int peer, Frame frame) {
     switch (frame) {
-      case Frame.Ask ask -> accept(peer, ask);
+      case Frame.Ask ask -> {
+        noteInTouch(peer);
+        accept(peer, ask);
+      }
       case Frame.Cancel cancel -> {
         IncomingBatch cancelled = with(peer).incoming.remove(cancel.batch());
         if (cancelled != null) {
@@ -543,6 +620,9 @@ public final class Sessions implements Peers {
         }
       }
       case Frame.Answer answer -> {
+        if (answer.answers().matches().hasKeys()) {
+          noteInTouch(peer);
+        }
         with(peer).lastAnswer =
             answer.answers().matches().size() <= Echoes.MOST_MATCHES ? answer : null;
         take(peer, answer.batch(), answer.answers());
@@ -580,6 +660,12 @@ public final class Sessions implements Peers {
     }
   }
 
+  private void noteInTouch(int peer) {
+    if (layout.isHub(self) && !layout.isHub(peer) && layout.hubOf(peer) != self) {
+      flows.noteInTouch(peer);
+    }
+  }
+
   private void take(int peer, long batch, Answers answers) {
     OutgoingBatch asked = outgoing.get(keyOf(peer, batch));
     if (asked != null && asked.peer == peer) {
@@ -611,15 +697,31 @@ public final class Sessions implements Peers {
   private void accept(int peer, Frame.Ask ask) {
     int[] nodes = ask.obligations().nodes();
     boolean isForThis =
-        layout.isHub(self) ? nodes.length > 0 : nodes.length == 1 && nodes[0] == self;
+        areHubs(peer)
+            ? isAboutOwnNode(ask.obligations())
+            : layout.isHub(self) ? nodes.length > 0 : nodes.length == 1 && nodes[0] == self;
     var reply = new IncomingBatch(this, with(peer), ask, waitMs(peer, ask.obligations()));
     if (!isForThis || with(peer).incoming.putIfAbsent(ask.batch(), reply) != null) {
       throw new BadInput("A batch of obligations is repeated, or is about another place");
     }
-    if (!layout.isHub(self) && !layout.isHub(peer)) {
+    if (areHubs(peer)) {
+      var relayed = new RelayedBatch(reply);
+      OutgoingBatch asked = open(nodes[0], ask.obligations(), relayed);
+      asked.answeredThrough = ask.answeredThrough();
+      relayed.begin(send(asked, RELAYED_ASK_MS));
+      return;
+    } else if (!layout.isHub(self) && !layout.isHub(peer)) {
       flows.countAskedBy(peer, ask.obligations());
     }
     host.accept(ask.obligations(), ask.answeredThrough(), reply);
+  }
+
+  private boolean isAboutOwnNode(Obligations batch) {
+    int[] nodes = batch.nodes();
+    return !batch.isMixed()
+        && nodes.length == 1
+        && nodes[0] != self
+        && layout.hubOf(nodes[0]) == self;
   }
 
   /** Where the transport reaches the sessions. */

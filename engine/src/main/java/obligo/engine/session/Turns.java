@@ -18,6 +18,11 @@ final class Turns {
   /** A frame waits no longer than this, as the next epoch may never end. */
   static final int LONGEST_WAIT_MS = 160;
 
+  /** An epoch that comes between these times after the last has been slow to be saved. */
+  private static final int LEAST_STALL_MS = 300;
+
+  private static final int MOST_STALL_MS = 600;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Layout layout;
@@ -31,6 +36,7 @@ final class Turns {
 
   private long turn;
   private long reached;
+  private long reachedAtMs = Long.MIN_VALUE / 2;
   private boolean isHasty;
 
   /** When the wait for the odd epoch ends, if the last was even. Nothing waits for it twice. */
@@ -62,6 +68,11 @@ final class Turns {
     return reached;
   }
 
+  /** Whether what the node deals with now has used up its time for waiting, in a slow save. */
+  boolean hasStalled(long nowMs) {
+    return nowMs - reachedAtMs >= LEAST_STALL_MS && nowMs - reachedAtMs < MOST_STALL_MS;
+  }
+
   /** Whether the node has closed, so that there is no later epoch to wait for. */
   boolean areOver() {
     return turn == Epochs.FOREVER / 2;
@@ -87,6 +98,7 @@ final class Turns {
     }
     if (epoch > reached) {
       reached = epoch;
+      reachedAtMs = nowMs;
       turnByMs = epoch % 2 == 0 ? NEVER : nowMs + LONGEST_WAIT_MS;
     }
     if (epoch / 2 > turn || isExtraTurn) {

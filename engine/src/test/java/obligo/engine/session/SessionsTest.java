@@ -27,14 +27,16 @@ import obligo.transport.Wire;
 import org.junit.jupiter.api.Test;
 
 class SessionsTest {
-  private static final Layout LAYOUT = new Layout(List.of(0, 0), 1);
+  private static final Layout LAYOUT = new Layout(List.of(0, 0), 2);
   private static final int NODE = 1;
   private static final int HUB = 2;
+  private static final int FAR_HUB = 3;
 
   private final List<Party> parties = new ArrayList<>();
   private final List<String> heard = new ArrayList<>();
   private long nowMs;
   private long bytesSent;
+  private int cutOff = -1;
 
   SessionsTest() {
     for (int participant = 0; participant < LAYOUT.participants(); participant++) {
@@ -73,6 +75,60 @@ class SessionsTest {
     assertThat(parties.get(HUB).resumedAfter).containsExactly(-1L);
     answer(HUB, 3);
     assertThat(heard).containsExactly("through 7", "voided", "through 3");
+  }
+
+  @Test
+  void aHubsThinFlowGoesThroughItsNodesOwnHub() {
+    forward(2);
+    answer(NODE, 7, matchAt(5, Matches.NO_WITNESS));
+    cutOff = HUB;
+    answer(NODE, 8);
+    assertThat(heard).containsExactly("match at 5", "through 7");
+  }
+
+  @Test
+  void aHubsHeavyFlowNeedsNoOtherHub() {
+    cutOff = HUB;
+    forward(500);
+    answer(NODE, 7);
+    assertThat(heard).containsExactly("through 7");
+    cutOff = -1;
+    run(5_000);
+    assertThat(parties.get(NODE).replies).hasSize(1);
+  }
+
+  @Test
+  void relayedAnswersStandWhenTheRelayRestarts() {
+    forward(1);
+    answer(NODE, 7);
+    restart(HUB);
+    answer(NODE, 9);
+    assertThat(parties.get(NODE).resumedAfter).containsExactly(-1L, 7L);
+    assertThat(heard).containsExactly("through 7", "through 9");
+  }
+
+  @Test
+  void aSilentRelayIsPassedByWithinTwoSecondsUntilItIsBack() {
+    forward(1);
+    answer(NODE, 7);
+    cutOff = HUB;
+    forward(1);
+    run(500);
+    assertThat(parties.get(NODE).resumedAfter).containsExactly(-1L, 7L, -1L);
+    answer(NODE, 9);
+    assertThat(heard).containsExactly("through 7", "through 9");
+
+    cutOff = -1;
+    run(5_000);
+    assertThat(parties.get(NODE).resumedAfter).endsWith(7L, 9L);
+    assertThat(parties.get(NODE).replies).filteredOn(each -> !each.isCancelled()).hasSize(2);
+  }
+
+  @Test
+  void aRelayedBatchIsCancelledAtItsNodeWhenItsAskerIsLost() {
+    forward(1);
+    restart(FAR_HUB);
+    assertThat(parties.get(NODE).replies.getFirst().isCancelled()).isTrue();
   }
 
   @Test
@@ -304,6 +360,11 @@ class SessionsTest {
     return inquiry;
   }
 
+  private void forward(int rows) {
+    var _ = parties.get(FAR_HUB).sessions.forward(NODE, batchOf(rows), new Recorder());
+    run();
+  }
+
   private static Obligations batchOf(int rows) {
     var batch = new Obligations(new int[] {NODE});
     int question = batch.number(new Question(new QueryName(1, 2), Need.COUNTS));
@@ -366,6 +427,9 @@ class SessionsTest {
     Party(int self, long fencingToken) {
       Wire wire =
           (to, packet) -> {
+            if (self == cutOff || to.participant() == cutOff) {
+              return;
+            }
             bytesSent += packet.length;
             parties
                 .get(to.participant())

@@ -1,0 +1,49 @@
+package obligo.engine.hub;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import obligo.engine.hub.Rounds.Act;
+import obligo.protocol.Obligations;
+import obligo.protocol.Peers;
+import org.junit.jupiter.api.Test;
+
+class RoundsTest {
+  private static final Peers NOBODY =
+      new Peers() {
+        @Override
+        public Inquiry ask(int participant, Obligations batch, Listener listener) {
+          return () -> {};
+        }
+
+        @Override
+        public boolean hasCredit(int participant) {
+          return true;
+        }
+      };
+
+  private final Agenda agenda = new Agenda();
+
+  @Test
+  void aNodeThatHasMissedATurnIsPassedOnAtOnceAndItsObligationsHardlyWait() {
+    agenda.noteEpoch(0, 11);
+    agenda.noteProgressFrom(9);
+    assertThat(advance(0)).isEqualTo(Act.WAIT);
+
+    agenda.noteProgressFrom(7);
+    assertThat(advance(5)).isEqualTo(Act.ANSWER);
+    assertThat(advance(5)).isEqualTo(Act.WAIT);
+    assertThat(advance(15)).isEqualTo(Act.ASK);
+  }
+
+  @Test
+  void stragglersThatKeepComingDoNotEndTheRounds() {
+    agenda.rounds().noteStraggler();
+    assertThat(advance(0)).isEqualTo(Act.ANSWER);
+    agenda.rounds().noteStraggler();
+    assertThat(advance(1)).isEqualTo(Act.WAIT);
+  }
+
+  private Act advance(long nowMs) {
+    return agenda.rounds().advance(nowMs, 0, NOBODY);
+  }
+}
