@@ -35,6 +35,11 @@ public interface Peers {
     return ask(node, batch, listener);
   }
 
+  /** How much longer replies take lately, for waiting at the hubs that relay them. */
+  default int relayWaitMs() {
+    return 0;
+  }
+
   /**
    * Whom to ask about one node: the node, or a hub if this monitor has so little to ask that it
    * should share the packets of others. Either gives the same answers.

@@ -109,7 +109,7 @@ final class Rounds {
       return Act.WAIT;
     }
     askAtMs = NEVER;
-    answerAtMs = nowMs + (isHurried() ? HURRIED_MS : REPLY_MS);
+    answerAtMs = nowMs + (isHurried() ? HURRIED_MS : REPLY_MS + peers.relayWaitMs());
     number++;
     awaitedReplies = 0;
     return Act.ASK;

@@ -110,6 +110,9 @@ public final class Sessions implements Peers {
   /** A relayed answer waits so long for those of other nodes. */
   private static final int RELAYED_ANSWER_MS = 15;
 
+  /** A hub that has relayed within two turns is expected to do so in the next round. */
+  private static final int LATELY_MS = 450;
+
   private static final int FEW_HUBS = 4;
 
   /** A hub is probed after a second, and is silent once it has ignored that for so long. */
@@ -150,6 +153,7 @@ public final class Sessions implements Peers {
   private long falseMatches;
   private long backlogUntilMs = Long.MIN_VALUE;
   private long oldestNews = NO_NEWS;
+  private long relayedAtMs = Long.MIN_VALUE;
   private long nowMs;
 
   public Sessions(
@@ -325,7 +329,13 @@ public final class Sessions implements Peers {
     }
     OutgoingBatch asked = open(silentHubs.get(relay) ? node : relay, batch, listener);
     asked.relay = relay;
+    relayedAtMs = nowMs;
     return send(asked, 0);
+  }
+
+  @Override
+  public int relayWaitMs() {
+    return relayedAtMs > nowMs - LATELY_MS ? RELAYED_ASK_MS + RELAYED_ANSWER_MS : 0;
   }
 
   private OutgoingBatch open(int peer, Obligations batch, Listener listener) {
