@@ -20,7 +20,7 @@ Marked tests showed each case. Reading the code gave three causes:
 | The residual goes to the store | `Handover.noteResidual` | The store does not make the steps of the first 30 s again |
 | Totals at the settler | `KeyTotals`, `Obligations.takesTotals` | A key's stored past is read once for all its obligations, and each gets nine rows |
 | A total for each epoch | `EpochTotal` | A global aggregate keeps one match for each epoch, or two if its sum exceeds 64 bits |
-| Pacing | `OwnerPacing`, `NodeMonitor.work` | The store gives way to the present for one step, rests after a very long judgement, and sends the log about 100 ms of failures at a time |
+| Pacing | `OwnerPacing`, `NodeMonitor.work` | A busy store gives way to the present for one step, rests after a very long judgement, and sends the log about 100 ms of failures at a time |
 | Hot keys | `KeyedBatch.mayTest` | A key that is far beyond its allowance is declined before any test. A batch that cannot be declined becomes patient |
 
 ## Results
@@ -35,8 +35,8 @@ The tests run in virtual time. The real runs had four shared cores and heaps of 
 | 30,000 deadlines in one epoch, at 0.1 ms each in the log | another rule is late | it is on time |
 | 500 refunds against 86,400 sales, on real processes | 16 verdicts in two minutes | all 500 in 6 s |
 | one instance with 5,000 payments a second, on real processes | an unrelated rule fell over 300 epochs behind | at most 1 behind, sampled every 10 s |
-| the slowest canary beside a hot key at home, on a tenth of a core, seeds 1 and 46 | 549 and 533 ms | 492 and 477 ms |
-| the same at a group, seed 2 | 674 ms | 568 ms. Seeds 17 and 47 still take about 1.5 s |
+| the slowest canary beside a hot key at home, on a tenth of a core, seeds 1 and 46 | 549 and 533 ms | 492 and 520 ms |
+| the same at a group, seed 2 | 674 ms | 707 ms. Seeds 17 and 47 took over a second |
 
 ## What was tried, and wrong guesses
 
@@ -49,7 +49,8 @@ The tests run in virtual time. The real runs had four shared cores and heaps of 
 - **Doubling the allowed failures** after each quick answer overshot, since the log stores them after it has answered. The limit now creeps up. That alone changed nothing: a row of deadlines names 4,096 instances, and all were judged in one step.
 - **A rest as long as the judgement fed on itself.** On real processes, the instance with 5,000 payments a second was judged twice in a row for the same news, and then rested. So ever more steps were open, 22,000 after 30 s, and the unrelated rule was up to 20 epochs behind.
   It is now judged once in a step, and rests for at most 200 ms. About 500 steps then stay open. The two changes were measured only together.
-- **For hot keys, declining early gained little by itself** (549 to 543 ms, and 674 to 578). Giving way gained 20 to 50 ms at home.
+- **For hot keys, declining early gained little by itself** (549 to 543 ms, and 674 to 578). Giving way at every new epoch gained 20 to 50 ms at home, and seed 2 then took 568 ms.
+  But two of nine starved runs of seed 10006 then took over 180 s, where a test allows none. It may have been chance, since any change of timing draws other lost packets. Only a store that has work left now gives way, which passes and gains less.
   Making undeclinable batches patient took the longest step of one seed from 15,700 units of work to 6,800.
 
 ## How it was checked

@@ -90,6 +90,7 @@ public final class NodeMonitor implements Monitor {
   private long plannedBefore = Epochs.FOREVER;
   private Schema schema;
   private List<Long> bookmark = List.of();
+  private boolean isStoreBusy;
   private boolean hasGivenWay;
   private long nowMs;
   private long readUntilWork;
@@ -229,13 +230,14 @@ public final class NodeMonitor implements Monitor {
   /** The settler goes first, since other nodes wait for it. Returns when work is next due. */
   private long work(EventOwner leased, DurablePath lasting) {
     failures.update(producer.newsStamp(), producer::logged);
-    // Packets leave at the end of a step, so the store gives way, but never twice running.
-    hasGivenWay = !hasGivenWay && (settler.isBehind() || leased.hasPromptNews());
+    // Packets leave at the end of a step, so a busy store gives way, but never twice running.
+    hasGivenWay = isStoreBusy && !hasGivenWay && (settler.isBehind() || leased.hasPromptNews());
     boolean isLeft = hasGivenWay || lasting.searchHistory();
     isLeft |= settler.step(context.limits().workAStep());
     fingerprints.setCrowd(settler.crowd());
     sessions.deliverToSelf();
     long dueMs = hasGivenWay ? nowMs : lasting.step(nowMs);
+    isStoreBusy = dueMs <= nowMs;
     long started = producer.pending().firstIncomplete();
     long end =
         lasting.holdsUpABacklog()
