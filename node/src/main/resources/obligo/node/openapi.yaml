@@ -1251,8 +1251,8 @@ components:
     Traffic:
       description: What the process has sent. Bytes are of IP packets.
       type: object
-      required: [messages, segments, datagrams, bytes, dropped, fallbacks, connections]
-      properties: {messages: {type: integer, format: int64}, segments: {type: integer, format: int64}, datagrams: {type: integer, format: int64}, fallbacks: {type: integer, format: int64}, bytes: {type: integer, format: int64}, dropped: {type: integer, format: int64}, connections: {type: integer}}
+      required: [messages, segments, datagrams, bytes, cross_site_bytes, dropped, fallbacks, connections]
+      properties: {messages: {type: integer, format: int64}, segments: {type: integer, format: int64}, datagrams: {type: integer, format: int64}, fallbacks: {type: integer, format: int64}, cross_site_bytes: {type: integer, format: int64}, bytes: {type: integer, format: int64}, dropped: {type: integer, format: int64}, connections: {type: integer}}
 
     RecordCounts:
       type: object

@@ -64,7 +64,8 @@ public final class CheckCommand implements Subcommand {
 
   @Option(
       names = "--sample",
-      description = "Also predict each join's bytes, and the total, from the folder's trace/.")
+      description =
+          "Also predict each join's bytes, and those between sites, from the folder's trace/.")
   boolean sample;
 
   @Option(
@@ -122,7 +123,6 @@ public final class CheckCommand implements Subcommand {
   }
 
   private TrafficPrediction predict(WorkloadFolder workload) throws IOException {
-    Sources.requireNone(workload, "check --sample");
     Floorplan floorplan;
     Settings settings = Settings.DEFAULT;
     if (deploymentFile != null) {

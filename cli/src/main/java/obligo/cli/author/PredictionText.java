@@ -5,6 +5,7 @@ import static obligo.cli.Words.counted;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalDouble;
 import obligo.cli.Words;
 import obligo.cli.traffic.DiskPrediction;
 import obligo.cli.traffic.TrafficPrediction;
@@ -41,6 +42,7 @@ final class PredictionText {
     text.row(predicted.watermarkBytes(), "", "watermarks and acknowledgements");
     text.row(predicted.headerBytes(), "", "the headers of packets");
     text.total();
+    text.sites();
     text.disk();
     return text.out.toString();
   }
@@ -67,6 +69,11 @@ final class PredictionText {
             "in all, in %,.0f messages a second: %.1f%% of the bytes of central forwarding",
             predicted.messages() / predicted.seconds(),
             100 * bytes / Math.max(1, predicted.baseline().centralBytes())));
+  }
+
+  private void sites() {
+    String table = predicted.sites().text(OptionalDouble.of(predicted.crossSiteBytes()));
+    out.append(table.isEmpty() ? "" : "\n" + table);
   }
 
   private void disk() {

@@ -87,11 +87,7 @@ public final class Connection {
 
   private Traffic sentBy(ProcessSpec process) {
     String text = new Operator(only(process)).get("/v1/process?counters=true");
-    ProcessReport report = ReportJson.read(text, ProcessReport.class);
-    return new Traffic(
-        report.monitoring().messages() + report.copy().messages(),
-        report.monitoring().bytes(),
-        report.copy().bytes());
+    return Traffic.of(ReportJson.read(text, ProcessReport.class));
   }
 
   private List<?> urls(List<ProcessSpec> processes) {

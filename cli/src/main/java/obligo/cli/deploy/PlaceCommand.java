@@ -6,11 +6,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import obligo.cli.ClusterOptions;
 import obligo.cli.Subcommand;
 import obligo.cli.UsersFolder;
 import obligo.cli.cluster.DataFolder;
 import obligo.cli.traffic.SampleRates;
+import obligo.cli.traffic.SiteTraffic;
 import obligo.formats.PrivateFiles;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
@@ -38,6 +40,8 @@ import picocli.CommandLine.Parameters;
       "    --machine m1,east,10.0.0.1 --machine m2,east,10.0.0.2 --machine 10.0.0.3"
     })
 public final class PlaceCommand implements Subcommand {
+  private static final int SAMPLE_EPOCHS = 50;
+
   @Parameters(
       paramLabel = "FOLDER",
       description =
@@ -117,6 +121,10 @@ public final class PlaceCommand implements Subcommand {
                     .withInsecure(insecure),
                 PortPlan.counting()));
     target.writeToken(target.operatorToken(deployment));
+    if (sitesOf(all) > 1) {
+      System.err.print(
+          SiteTraffic.of(workload, deployment, 0, SAMPLE_EPOCHS).text(OptionalDouble.empty()));
+    }
     System.out.println(target.deploymentFile());
     return 0;
   }

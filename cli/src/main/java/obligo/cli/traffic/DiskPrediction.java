@@ -3,13 +3,14 @@ package obligo.cli.traffic;
 import java.io.IOException;
 import java.util.Iterator;
 import obligo.cli.plan.DiskNeeds;
+import obligo.cli.trace.Trace;
 import obligo.engine.rules.PlanCache;
 import obligo.formats.BatchBytes;
 import obligo.formats.Vocabulary;
 import obligo.language.RuleSet;
-import obligo.language.TraceFiles;
 import obligo.language.WorkloadFolder;
 import obligo.model.Batch;
+import obligo.model.EpochOffset;
 import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.planner.Plan;
@@ -36,7 +37,8 @@ public record DiskPrediction(double instances, double instancesADay, double look
     }
     var counts = new Counts(plan);
     try (var files =
-        new TraceFiles(folder, new Vocabulary(rules.schema(), rules.topology(), true))) {
+        new Trace(
+            folder, new Vocabulary(rules.schema(), rules.topology(), true), EpochOffset.NONE)) {
       int node = 0;
       for (Iterator<Batch> ledger : files.ledgers()) {
         counts.read(node++, ledger);

@@ -14,7 +14,7 @@ import obligo.node.deployment.ProcessSpec;
 import obligo.node.deployment.Settings;
 
 /** The partitions and sites that a real deployment of a workload would get. */
-public record Floorplan(Layout layout, Sites sites) {
+public record Floorplan(Deployment deployment, Layout layout, Sites sites) {
   private static final int SITES = 4;
   private static final int NODES_PER_MACHINE = 4;
 
@@ -50,6 +50,6 @@ public record Floorplan(Layout layout, Sites sites) {
             .mapToObj(participant -> deployment.process(deployment.seats(participant).getFirst()))
             .map(process -> siteNames.indexOf(process.site()))
             .toList();
-    return new Floorplan(layout, new Sites(sites));
+    return new Floorplan(deployment, layout, new Sites(sites));
   }
 }

@@ -36,12 +36,15 @@ final class SampleRun {
    *
    * @param bytes all that crossed the network, headers included
    * @param payloadBytes the same without the headers
+   * @param crossSiteBytes those that went from one site to another
+   * @param logCopyBytes what one follower of each partition would be sent, and answer
    */
   record Step(
-      long firstEpoch,
       int epochs,
       long bytes,
       long payloadBytes,
+      long crossSiteBytes,
+      long logCopyBytes,
       long messages,
       QueryTraffic counts) {}
 
@@ -106,6 +109,8 @@ final class SampleRun {
     long first = epoch;
     long bytesBefore = network.bytesEver();
     long payloadBefore = payloadBytes();
+    long crossSiteBefore = network.crossSiteBytesEver();
+    long logCopyBefore = logCopyBytes();
     long messagesBefore = messages();
     for (; epoch < first + EPOCHS_A_STEP && reader.hasNext(); epoch++) {
       List<List<Batch>> batches = reader.next();
@@ -119,10 +124,11 @@ final class SampleRun {
     var sum = new QueryTraffic();
     counts.forEach(each -> each.moveTo(sum));
     return new Step(
-        first,
         (int) (epoch - first),
         network.bytesEver() - bytesBefore,
         payloadBytes() - payloadBefore,
+        network.crossSiteBytesEver() - crossSiteBefore,
+        logCopyBytes() - logCopyBefore,
         messages() - messagesBefore,
         sum);
   }
@@ -145,6 +151,10 @@ final class SampleRun {
 
   private long payloadBytes() {
     return Flow.MONITORING.stream().mapToLong(flow -> network.of(flow).payloadBytes()).sum();
+  }
+
+  private long logCopyBytes() {
+    return MeteredNetwork.copyBytes(network.of(Flow.PROPOSALS));
   }
 
   private long messages() {

@@ -27,8 +27,10 @@ public record Sites(List<Integer> ofParticipant) {
 
   /** How long a packet takes, one way. */
   public long delayMs(int from, int to) {
-    return ofParticipant.get(from).equals(ofParticipant.get(to))
-        ? WITHIN_SITE_MS
-        : BETWEEN_SITES_MS;
+    return areTogether(from, to) ? WITHIN_SITE_MS : BETWEEN_SITES_MS;
+  }
+
+  boolean areTogether(int one, int other) {
+    return ofParticipant.get(one).equals(ofParticipant.get(other));
   }
 }

@@ -4,17 +4,17 @@ import static java.util.Comparator.comparingDouble;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntConsumer;
+import obligo.cli.trace.Trace;
 import obligo.cli.traffic.SampleRun.Step;
 import obligo.engine.rules.PlanCache;
 import obligo.formats.Vocabulary;
 import obligo.language.RuleSet;
-import obligo.language.TraceFiles;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
+import obligo.model.EpochOffset;
 import obligo.node.baseline.Baseline;
-import obligo.node.baseline.TraceBaseline;
+import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Settings;
 
 /**
@@ -26,6 +26,7 @@ import obligo.node.deployment.Settings;
  * @param verdictBytes on their way from their owners to the log
  * @param watermarkBytes with all else that a message holds whatever it carries
  * @param headerBytes those of IP, UDP or TCP, and TLS
+ * @param crossSiteBytes what goes between sites of all that, and of the verdict log's copies
  */
 public record TrafficPrediction(
     int warmupEpochs,
@@ -37,6 +38,8 @@ public record TrafficPrediction(
     double verdictBytes,
     double watermarkBytes,
     double headerBytes,
+    double crossSiteBytes,
+    SiteTraffic sites,
     DiskPrediction disk) {
   /** Routes and coders have settled by then, and most instances of the first epoch are decided. */
   private static final int WARMUP_STEPS = 4;
@@ -57,7 +60,8 @@ public record TrafficPrediction(
     RuleSet rules = folder.ruleSet();
     List<Step> all;
     try (var files =
-        new TraceFiles(folder, new Vocabulary(rules.schema(), rules.topology(), true))) {
+        new Trace(
+            folder, new Vocabulary(rules.schema(), rules.topology(), true), EpochOffset.NONE)) {
       all = SampleRun.run(rules, floorplan, settings, files.ledgers(), progress);
     }
     if (epochsOf(all) < LEAST_EPOCHS) {
@@ -74,16 +78,28 @@ public record TrafficPrediction(
             .sorted(comparingDouble(JoinCost::bytes).thenComparing(JoinCost::description))
             .toList();
     long payloadBytes = steps.stream().mapToLong(Step::payloadBytes).sum();
+    int warmupEpochs = epochsOf(all) - epochsOf(steps);
+    Deployment deployment = floorplan.deployment();
+    var sites = SiteTraffic.of(folder, deployment, warmupEpochs, epochsOf(steps));
+    double logFollowersAbroad =
+        deployment.partitions().stream()
+            .mapToLong(partition -> SiteTraffic.followersAbroad(deployment, partition.seats()))
+            .average()
+            .orElseThrow();
     return new TrafficPrediction(
-        epochsOf(all) - epochsOf(steps),
+        warmupEpochs,
         epochsOf(steps),
         epochsOf(steps) * (settings.tuning().epochMs() / 1000.0),
-        baselineOf(folder, steps.getFirst().firstEpoch(), epochsOf(steps)),
+        sites.baseline(),
         steps.stream().mapToLong(Step::messages).sum(),
         joins,
         (double) counts.recordBytes,
         payloadBytes - counts.recordBytes - joins.stream().mapToDouble(JoinCost::bytes).sum(),
         (double) (steps.stream().mapToLong(Step::bytes).sum() - payloadBytes),
+        steps.stream()
+            .mapToDouble(step -> step.crossSiteBytes() + logFollowersAbroad * step.logCopyBytes())
+            .sum(),
+        sites,
         DiskPrediction.of(folder));
   }
 
@@ -96,13 +112,5 @@ public record TrafficPrediction(
 
   private static int epochsOf(List<Step> steps) {
     return steps.stream().mapToInt(Step::epochs).sum();
-  }
-
-  private static Baseline baselineOf(WorkloadFolder folder, long firstEpoch, int epochs) {
-    return TraceBaseline.byEpoch(folder).stream()
-        .flatMap(ofNode -> ofNode.entrySet().stream())
-        .filter(epoch -> epoch.getKey() >= firstEpoch && epoch.getKey() < firstEpoch + epochs)
-        .map(Map.Entry::getValue)
-        .reduce(Baseline.ZERO, Baseline::plus);
   }
 }

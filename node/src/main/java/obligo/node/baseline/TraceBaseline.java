@@ -69,9 +69,14 @@ public final class TraceBaseline {
 
   /** Empty if the node has no file. */
   public static Map<Long, Baseline> byEpoch(WorkloadFolder folder, String node) {
+    return byEpoch(folder, node, Long.MAX_VALUE);
+  }
+
+  /** The same, reading no further than the beginning of {@code endEpoch}. */
+  public static Map<Long, Baseline> byEpoch(WorkloadFolder folder, String node, long endEpoch) {
     Path file = TraceFolder.files(folder).get(node);
     return file != null
-        ? new TraceBaseline(folder.ruleSet(), Long.MAX_VALUE).weigh(file)
+        ? new TraceBaseline(folder.ruleSet(), Long.MAX_VALUE).weigh(file, endEpoch)
         : Map.of();
   }
 
@@ -96,13 +101,15 @@ public final class TraceBaseline {
   }
 
   /** Reads the file twice in step: once for the declared fields, and once for the rest. */
-  private Map<Long, Baseline> weigh(Path file) {
+  private Map<Long, Baseline> weigh(Path file, long endEpoch) {
     try (var batches = format().open(FolderListing.open(file));
         var raw = JSON.createParser(ObjectReadContext.empty(), FolderListing.open(file))) {
       Map<Long, Baseline> epochs = new HashMap<>();
       Position saved = Position.START;
       int node = 0;
-      for (var next = batches.next(); next.isPresent(); next = batches.next()) {
+      for (var next = batches.next();
+          next.isPresent() && saved.epoch() < endEpoch;
+          next = batches.next()) {
         Batch batch = next.get().batch();
         node = next.get().node();
         // A trace begins at its deployment's first epoch.

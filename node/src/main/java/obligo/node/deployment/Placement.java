@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import obligo.model.BadInput;
@@ -228,6 +229,12 @@ public final class Placement {
         List.copyOf(placement.processes),
         nodes,
         partitions);
+  }
+
+  /** The seats that each node's journal would get among these processes. */
+  public static Function<String, List<String>> journalSeats(
+      List<ProcessSpec> processes, Settings.JournalMode journal) {
+    return new Journals(processes, journal)::seats;
   }
 
   private void addLog(String site, List<Home> members, int count) {

@@ -147,6 +147,10 @@ public final class Host implements AutoCloseable {
             process -> directory.process(process).copyPort(),
             lost.generations(),
             false);
+    String site = directory.process(name).site();
+    for (Links links : List.of(monitoring, copy)) {
+      links.tellSitesBy(peer -> !directory.process(peer).site().equals(site));
+    }
     calls = new RpcProtocol(copy);
     monitoring.askForCallsBy(this::askForACall);
     clockCalls = new ClockCalls(calls, timeOfDayMs);

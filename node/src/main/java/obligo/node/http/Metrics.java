@@ -56,6 +56,7 @@ final class Metrics {
     DATAGRAMS("obligo_sent_datagrams", "UDP datagrams sent to other processes."),
     FALLBACKS("obligo_link_fallbacks", "Returns to TCP because a datagram was missed or overdue."),
     BYTES("obligo_sent_bytes", "Bytes sent to other processes, as IP packets."),
+    CROSS_SITE("obligo_sent_cross_site_bytes", "Those of them that went to another site."),
     UNSENT("obligo_unsent_messages", "Messages dropped for want of a connection or of room."),
     UNDELIVERED("obligo_dropped_packets", "Packets that were malformed, or found the inbox full."),
     FAILURES("obligo_monitor_failures", "Monitors that failed and were replaced."),
@@ -229,6 +230,7 @@ final class Metrics {
       add(Counted.DATAGRAMS, traffic.datagrams(), "kind", kind);
       add(Counted.FALLBACKS, traffic.fallbacks(), "kind", kind);
       add(Counted.BYTES, traffic.bytes(), "kind", kind);
+      add(Counted.CROSS_SITE, traffic.crossSiteBytes(), "kind", kind);
       add(Counted.UNSENT, traffic.dropped(), "kind", kind);
       add(Gauged.CONNECTIONS, traffic.connections(), "kind", kind);
     }

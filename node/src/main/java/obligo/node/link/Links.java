@@ -83,6 +83,7 @@ public final class Links implements AutoCloseable {
   private @Nullable Protocol protocol;
   private @Nullable InetSocketAddress listenAddress;
   private volatile Predicate<String> expected = _ -> false;
+  private volatile Predicate<String> inAnotherSite = _ -> false;
   private volatile Optional<Consumer<String>> callBack = Optional.empty();
   private long complainedNanos = System.nanoTime() - QUIET_NANOS;
 
@@ -119,6 +120,15 @@ public final class Links implements AutoCloseable {
     if (!bound.isSuccess()) {
       throw own.cannotListen(bound.cause());
     }
+  }
+
+  /** Says whose traffic counts as crossing between sites. Comes before the first connection. */
+  public void tellSitesBy(Predicate<String> isInAnotherSite) {
+    inAnotherSite = isInAnotherSite;
+  }
+
+  boolean isInAnotherSite(String peer) {
+    return inAnotherSite.test(peer);
   }
 
   public Traffic traffic() {

@@ -9,6 +9,7 @@ package obligo.node.link;
  * @param segments TCP segments, bare acknowledgements and handshakes included
  * @param datagrams UDP datagrams
  * @param bytes those segments and datagrams as IP packets
+ * @param crossSiteBytes those of them that went to another site
  * @param dropped messages that were not sent, for want of a connection or of room
  * @param fallbacks how often a link went back to TCP because a datagram was missed or overdue
  * @param connections open now
@@ -18,6 +19,7 @@ public record Traffic(
     long segments,
     long datagrams,
     long bytes,
+    long crossSiteBytes,
     long dropped,
     long fallbacks,
     int connections) {}

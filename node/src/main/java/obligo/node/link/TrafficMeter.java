@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
+import io.netty.util.AttributeKey;
 import java.net.Inet6Address;
 import java.net.InetSocketAddress;
 import java.util.HashSet;
@@ -16,6 +17,7 @@ import java.util.Set;
  */
 final class TrafficMeter {
   private static final int UDP_HEADER_BYTES = 8;
+  private static final AttributeKey<Boolean> CROSSES_SITES = AttributeKey.valueOf("crosses sites");
 
   private final Set<Tap> taps = new HashSet<>();
   private long messages;
@@ -23,6 +25,7 @@ final class TrafficMeter {
   private long datagrams;
   private long fallbacks;
   private long bytes;
+  private long crossSiteBytes;
   private long dropped;
 
   void sent() {
@@ -33,9 +36,19 @@ final class TrafficMeter {
     dropped += count;
   }
 
-  void sentDatagram(Channel socket, int payloadBytes) {
+  /** Marks a connection, and so its datagrams, as leading to another site. */
+  static void noteCrossesSites(Channel connection) {
+    connection.attr(CROSSES_SITES).set(true);
+  }
+
+  void sentDatagram(Channel connection, int payloadBytes) {
     datagrams++;
-    bytes += ipHeaderBytes(socket) + UDP_HEADER_BYTES + payloadBytes;
+    add(connection, ipHeaderBytes(connection) + UDP_HEADER_BYTES + payloadBytes);
+  }
+
+  private void add(Channel connection, long more) {
+    bytes += more;
+    crossSiteBytes += connection.hasAttr(CROSSES_SITES) ? more : 0;
   }
 
   void fellBack() {
@@ -51,7 +64,8 @@ final class TrafficMeter {
 
   Traffic read() {
     taps.forEach(Tap::sample);
-    return new Traffic(messages, segments, datagrams, bytes, dropped, fallbacks, taps.size());
+    return new Traffic(
+        messages, segments, datagrams, bytes, crossSiteBytes, dropped, fallbacks, taps.size());
   }
 
   /** Sits next to the socket, under TLS. */
@@ -106,7 +120,7 @@ final class TrafficMeter {
     private void count(long newSegments, long newPayload, boolean timestamps) {
       int headers = ipHeaderBytes(channel) + 20 + (timestamps ? 12 : 0);
       segments += newSegments;
-      bytes += newPayload + newSegments * headers;
+      add(channel, newPayload + newSegments * headers);
     }
   }
 }

@@ -55,6 +55,21 @@ class DatagramsTest {
   }
 
   @Test
+  void onlyWhatGoesToAnotherSiteCountsAsCrossing() {
+    Links b = network.links("b");
+    a.tellSitesBy("b"::equals);
+    b.tellSitesBy("c"::equals);
+    listen(b);
+
+    sendUntil("datagrams flow", () -> a.traffic().datagrams() > 5);
+
+    Traffic sent = a.traffic();
+    // A handshake may be counted before its peer is known, but no datagram can.
+    assertThat(sent.crossSiteBytes()).isBetween(47 * sent.datagrams() + 1, sent.bytes());
+    assertThat(b.traffic().crossSiteBytes()).isZero();
+  }
+
+  @Test
   void aLinkThatExpectsTrafficAgreesOnKeysBeforeItCarriesAnything() {
     a.expectTrafficWith("b"::equals);
     listen(network.links("b"));

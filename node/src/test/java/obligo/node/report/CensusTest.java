@@ -54,7 +54,7 @@ class CensusTest {
             null,
             null);
     var seat = new ProcessReport.Replica("a", 0, 0, "leading", 1, lead, null, Map.of());
-    var none = new Traffic(0, 0, 0, 0, 0, 0, 0);
+    var none = new Traffic(0, 0, 0, 0, 0, 0, 0, 0);
     var report =
         new ProcessReport(
             "a",

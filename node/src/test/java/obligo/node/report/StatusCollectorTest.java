@@ -73,7 +73,7 @@ class StatusCollectorTest {
     }
 
     private Optional<ProcessReport> answerOf(String process) {
-      Traffic none = new Traffic(0, 0, 0, 0, 0, 0, 0);
+      Traffic none = new Traffic(0, 0, 0, 0, 0, 0, 0, 0);
       return Optional.of(
               new ProcessReport(
                   process,

@@ -18,7 +18,7 @@ import obligo.storage.KnownFields;
 import org.junit.jupiter.api.Test;
 
 class LookTest {
-  private static final Traffic NONE = new Traffic(0, 0, 0, 0, 0, 0, 0);
+  private static final Traffic NONE = new Traffic(0, 0, 0, 0, 0, 0, 0, 0);
 
   @Test
   void aProcessThatWasAwayOrStartedAgainMakesNoLeapInARate() {

@@ -12,12 +12,12 @@ import java.util.Locale;
 import java.util.Optional;
 import obligo.cli.report.Report;
 import obligo.cli.report.Traffic;
+import obligo.cli.traffic.MeteredNetwork;
 import obligo.cli.traffic.MeteredNetwork.Flow;
 import obligo.cli.traffic.MeteredNetwork.Tally;
 import obligo.language.RuleSet;
 import obligo.model.Verdict;
 import obligo.node.deployment.Settings.JournalMode;
-import obligo.node.link.WireCosts;
 import obligo.testbed.bench.check.Assessment;
 import obligo.testbed.bench.check.Delays;
 import obligo.testbed.bench.check.Findings;
@@ -196,8 +196,7 @@ public final class StudyResults {
 
   private Report report() {
     Tally proposals = measured.of(Flow.PROPOSALS);
-    long copyBytes =
-        FOLLOWERS * (proposals.bytes() + proposals.messages() * WireCosts.BY_CONNECTION_BYTES);
+    long copyBytes = FOLLOWERS * MeteredNetwork.copyBytes(proposals);
     Traffic traffic =
         Flow.MONITORING.stream()
             .map(measured::of)

@@ -13,17 +13,23 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import obligo.backtest.Capacity;
 import obligo.cli.traffic.DiskPrediction;
 import obligo.cli.traffic.Floorplan;
+import obligo.cli.traffic.SiteTraffic;
 import obligo.cli.traffic.TrafficPrediction;
 import obligo.cli.traffic.TrafficPrediction.JoinCost;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
+import obligo.node.baseline.Baseline;
+import obligo.node.deployment.Machine;
+import obligo.node.deployment.Placement;
 import obligo.node.deployment.Settings;
+import obligo.node.deployment.Settings.JournalMode;
 import obligo.testbed.workload.Folders;
 import obligo.testbed.workload.Meridian;
 import obligo.testbed.workload.Sizing;
@@ -116,6 +122,57 @@ class TrafficPredictionTest {
   }
 
   @Test
+  void theBytesBetweenSitesDependOnTheKindOfJournal() throws IOException {
+    WorkloadFolder folder = shop("sites", PAID, 60, 200);
+    List<Machine> machines =
+        IntStream.range(0, 9).mapToObj(i -> new Machine("m" + i, "s" + i % 3, "m" + i)).toList();
+    var homes = Placement.spread(folder.topology().nodes(), Set.of(), machines);
+
+    var sites = SiteTraffic.of(folder, Floorplan.of(homes, machines).deployment(), 10, 40);
+
+    // Each event has a uuid that is new to its node, and goes to two other sites.
+    double events = (double) sites.baseline().events();
+    assertThat(sites.copyBytes(JournalMode.SITES) / events).isBetween(2 * 15.25, 2 * 20.0);
+    assertThat(sites.copyBytes(JournalMode.REPLICATED)).isZero();
+    assertThat(sites.copyBytes(JournalMode.LOCAL)).isZero();
+    assertThat(sites.collectorBytes(Baseline::centralBytes))
+        .isBetween(1L, sites.baseline().centralBytes() * 2 / 3);
+  }
+
+  @Test
+  void plainRecordsArePredictedLikeTheSameEventsInBatches() throws IOException {
+    WorkloadFolder batches = shop("batches", PAID, 60);
+    Path folder = shop("records", PAID, 60).path();
+    Files.writeString(
+        folder.resolve("sources.json"),
+        """
+        {"sources": [{"from": "http", "at": "shop", "time": "/ts", "unit": "ms",
+                      "writers": ["a"], "exact": true}]}
+        """);
+    Files.write(
+        folder.resolve("trace").resolve("shop.jsonl"),
+        IntStream.range(0, 60 * PER_EPOCH)
+            .mapToObj(
+                id ->
+                    "{\"type\": \"order\", \"id\": \"%s\", \"ts\": %d}"
+                        .formatted(uuidOf(id), 100 * FIRST_EPOCH + id * 100L / PER_EPOCH))
+            .toList());
+
+    TrafficPrediction expected = predict(batches);
+    TrafficPrediction predicted = predict(WorkloadFolder.load(folder));
+
+    assertThat(predicted.crossSiteBytes())
+        .isPositive()
+        .isBetween(0.8 * expected.crossSiteBytes(), 1.2 * expected.crossSiteBytes());
+    assertThat(predicted.sites().copyBytes(JournalMode.REPLICATED))
+        .isGreaterThan(expected.sites().copyBytes(JournalMode.REPLICATED));
+  }
+
+  private static UUID uuidOf(int id) {
+    return UUID.nameUUIDFromBytes(ByteBuffer.allocate(4).putInt(id).array());
+  }
+
+  @Test
   void aSampleThatIsTooShortIsRefused() {
     assertThatThrownBy(() -> predict(shop("short", PAID, 19)))
         .isInstanceOf(BadInput.class)
@@ -188,9 +245,7 @@ class TrafficPredictionTest {
       Path folder, String node, String type, IntStream epochs, IntFunction<IntStream> ids)
       throws IOException {
     IntFunction<String> event =
-        id ->
-            "{\"type\": \"%s\", \"id\": \"%s\"}"
-                .formatted(type, UUID.nameUUIDFromBytes(ByteBuffer.allocate(4).putInt(id).array()));
+        id -> "{\"type\": \"%s\", \"id\": \"%s\"}".formatted(type, uuidOf(id));
     Files.write(
         folder.resolve("trace").resolve(node + ".jsonl"),
         epochs

@@ -28,12 +28,7 @@ public final class Gauge {
     static final Counters ZERO = new Counters(0, 0, Traffic.ZERO, ObligationCounts.ZERO);
 
     static Counters of(ProcessReport report) {
-      long messages = report.monitoring().messages() + report.copy().messages();
-      return new Counters(
-          report.cpuS(),
-          report.events(),
-          new Traffic(messages, report.monitoring().bytes(), report.copy().bytes()),
-          report.obligations());
+      return new Counters(report.cpuS(), report.events(), Traffic.of(report), report.obligations());
     }
 
     Counters plus(Counters other) {

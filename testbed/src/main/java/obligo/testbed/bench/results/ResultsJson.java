@@ -48,6 +48,7 @@ public final class ResultsJson {
     report.put("machines", results.run().machines().size());
     report.put("start_unix_ms", results.run().startUnixMs());
     report.setAll(shares(results.steady()));
+    report.put("cross_site_bytes", results.steady().traffic().crossSiteBytes());
     report.set("obligations", Documents.tree(results.steadyObligations()));
     report.put("wrong", results.findings().wrong());
     results.checksum().ifPresent(it -> report.put("checksum", it));
@@ -114,6 +115,7 @@ public final class ResultsJson {
           .put("messages", usage.steady().messages())
           .put("monitoring_bytes", usage.steady().monitoringBytes())
           .put("copy_bytes", usage.steady().copyBytes())
+          .put("cross_site_bytes", usage.steady().crossSiteBytes())
           .put("restarts", usage.restarts())
           .put("missed_samples", usage.missedSamples())
           .set("threads", threads(List.of(usage)));
