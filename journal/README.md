@@ -112,6 +112,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Verdict records on irregular workloads: a dictionary of lists of rules](rule-list-dictionary.md)
 - [An index of the verdict log](an-index-of-the-log.md)
 - [What an append costs](replication-cost.md)
+- [Packed copies](packed-copies.md)
 - [Old, empty and damaged disks](gate-and-damaged-disks.md)
 - [Where the time of a takeover went](taking-over.md)
 - [Leaders under overload](leaders-under-overload.md)

@@ -126,7 +126,9 @@ public final class SiteTraffic {
     }
 
     private static long callBytes(int length) {
-      return (long) length + MeteredNetwork.Framing.ofConnection(length).overheadBytes() + REPLY_BYTES;
+      return (long) length
+          + MeteredNetwork.Framing.ofConnection(length).overheadBytes()
+          + REPLY_BYTES;
     }
 
     private static Baseline whole(WorkloadFolder folder, int node, Window window) {
@@ -190,11 +192,15 @@ public final class SiteTraffic {
       if (journal != JournalMode.SITES || sites >= journal.seats()) {
         String name = journal.name().toLowerCase(Locale.ROOT);
         String chosen = journal == deployment.settings().journal() ? " (chosen)" : "";
-        text.append(row((double) copyBytes(journal), "copies of events, with --journal " + name + chosen));
+        text.append(
+            row((double) copyBytes(journal), "copies of events, with --journal " + name + chosen));
       }
     }
     if (!hasRecords) {
-      text.append(row((double) collectorBytes(Baseline::centralBytes), "a collector, in place of all that"));
+      text.append(
+          row(
+              (double) collectorBytes(Baseline::centralBytes),
+              "a collector, in place of all that"));
     }
     text.append(
         row(
