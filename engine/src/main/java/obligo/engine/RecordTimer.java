@@ -61,7 +61,7 @@ final class RecordTimer {
    */
   void noteNews(long oldest, long nowMs) {
     if (oldest != NEVER || dueMs == NEVER) {
-      boolean isYoung = oldest < next && oldest >= Math.max(0, next - 1 - LATER_AGE_MS / EPOCH_MS);
+      boolean isYoung = oldest < next && oldest >= next - 1 - LATER_AGE_MS / EPOCH_MS;
       long endedAtMs = savedAtMs - (next - 1 - oldest) * EPOCH_MS;
       long firstMs = endedAtMs + ageMs;
       long oldAtMs = !isYoung ? nowMs : nowMs < firstMs ? firstMs : firstMs + LATER_AGE_MS - AGE_MS;
