@@ -29,6 +29,9 @@ final class ThinFlows {
   /** A hub is in touch with many nodes if one in so many of the other hubs' asks or feeds it. */
   private static final int MANY_PART = 3;
 
+  /** A hub with fewer nodes has no packets to merge, and as a relay would only add two legs. */
+  private static final int LEAST_NODES_A_HUB = 3;
+
   private final Layout layout;
   private final int[] keysAsked;
   private final BitSet heavy = new BitSet();
@@ -50,7 +53,12 @@ final class ThinFlows {
    * Whether an owner asks so much about groups, or about many nodes, that it needs several hubs.
    */
   boolean isWide() {
-    return Math.max(scattered, wereScattered) >= (long) WIDE_KEYS_A_HUB * layout.partitions();
+    return haveHubsFewNodes()
+        || Math.max(scattered, wereScattered) >= (long) WIDE_KEYS_A_HUB * layout.partitions();
+  }
+
+  private boolean haveHubsFewNodes() {
+    return layout.nodes() < LEAST_NODES_A_HUB * layout.partitions();
   }
 
   /** Notes that another hub's node has asked or fed this hub. */
@@ -65,6 +73,7 @@ final class ThinFlows {
   boolean isWorthRelaying(int node) {
     int nodesOfOthers = layout.nodes() - layout.nodes() / layout.partitions();
     return isThin(node)
+        && !haveHubsFewNodes()
         && !inTouch.get(node)
         && !wereInTouch.get(node)
         && MANY_PART * Math.max(inTouch.cardinality(), wereInTouch.cardinality()) < nodesOfOthers;

@@ -27,10 +27,10 @@ import obligo.transport.Wire;
 import org.junit.jupiter.api.Test;
 
 class SessionsTest {
-  private static final Layout LAYOUT = new Layout(List.of(0, 0), 2);
+  private static final Layout LAYOUT = new Layout(List.of(0, 0, 0, 1, 1, 1), 2);
   private static final int NODE = 1;
-  private static final int HUB = 2;
-  private static final int FAR_HUB = 3;
+  private static final int HUB = 6;
+  private static final int FAR_HUB = 7;
 
   private final List<Party> parties = new ArrayList<>();
   private final List<String> heard = new ArrayList<>();
