@@ -2,6 +2,8 @@
 
 **Still open.** Messages are over a tenth below about 700 events a second for each node on Meridian (26% at 250), and below about 1,150 on irregular workloads. No design can keep it below 20. Bytes are under a tenth only on a busy Meridian, and 21 to 84% elsewhere.
 
+[Relays between hubs](../relaying-between-hubs.md#quiet-nodes) have since cut a quiet Meridian's messages by nearly a third.
+
 Found by the review of `79f4c43`.
 
 **Partly fixed.** `orders` at 1,250 events a second for each node now keeps the promise. Slower nodes still do not, and bytes are as they were.
