@@ -29,6 +29,9 @@ final class MetadataClient implements AutoCloseable {
   /** It has then had time to connect again, as after a restart or an idle connection's end. */
   private static final long REFUSAL_COUNTS_AFTER_MS = 200;
 
+  /** A deposed broker is out of sync, and its first answer needs a new connection. */
+  private static final long FIRST_ANSWERS_WITHIN_MS = 2000;
+
   private final List<String> topics;
   private final Metrics metrics = new Metrics();
   private final NetworkClient client;
@@ -55,13 +58,17 @@ final class MetadataClient implements AutoCloseable {
     client = Clients.network(settings, metrics);
   }
 
-  /** Waits for the replicas in sync, unless they refuse to connect. Throws if none answers. */
+  /**
+   * Waits for the replicas in sync, and at first briefly for the others, unless they refuse to
+   * connect. Throws if none answers.
+   */
   Leaders ask() throws InterruptedException {
     long beganNanos = System.nanoTime();
     Set<Integer> asked = new HashSet<>();
     Set<Integer> fresh = new HashSet<>();
     List<Node> wanted = wanted(fresh);
     Set<Integer> awaited = views.isEmpty() ? Set.of() : Leaders.of(views.values(), fresh).silent();
+    long forAllMs = views.isEmpty() ? Math.min(FIRST_ANSWERS_WITHIN_MS, patienceMs) : 0;
     while (true) {
       wanted.stream().filter(it -> !asked.contains(it.id())).forEach(it -> send(it, asked));
       boolean hasNews = false;
@@ -73,6 +80,9 @@ final class MetadataClient implements AutoCloseable {
       }
       wanted = hasNews ? wanted(fresh) : wanted;
       long waitedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beganNanos);
+      if (waitedMs < forAllMs && mayAnyAnswer(wanted, fresh)) {
+        continue;
+      }
       if (!fresh.isEmpty() && (waitedMs > patienceMs || isOver(awaited, fresh, waitedMs))) {
         Leaders leaders = Leaders.of(views.values(), fresh);
         awaited =
@@ -86,6 +96,10 @@ final class MetadataClient implements AutoCloseable {
         throw new TimeoutException("none has said who leads " + String.join(", ", topics));
       }
     }
+  }
+
+  private boolean mayAnyAnswer(List<Node> brokers, Set<Integer> fresh) {
+    return brokers.stream().anyMatch(it -> !fresh.contains(it.id()) && !client.connectionFailed(it));
   }
 
   private boolean isOver(Set<Integer> awaited, Set<Integer> fresh, long waitedMs) {

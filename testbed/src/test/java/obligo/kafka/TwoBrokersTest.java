@@ -106,6 +106,11 @@ class TwoBrokersTest {
           .isInstanceOf(TrustedBrokers.Deposed.class)
           .hasMessageContaining("the brokers [2] act as leaders");
     }
+    for (int tries = 0; tries < 5; tries++) {
+      try (var fresh = new TrustedBrokers(clients("sales"), List.of("sales"))) {
+        assertThat(fresh.leaders().deposed()).as("at the first look").containsExactly(2);
+      }
+    }
     try (TopicReading next = reading()) {
       Part part = partAt(next, saved);
       assertThat(part.messages()).map(TopicPost.Message::offset).containsExactly(1L);
