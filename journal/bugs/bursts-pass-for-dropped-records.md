@@ -38,6 +38,8 @@ The second row has another seed than the table above. What the default gives up 
 | Look for a leap in a producer's sequence numbers | A send that fails before its batch leaves gets no number |
 | Save the habit in the journal | A change of format, to spare two pauses after a failover |
 
+**A steady past counts.** A model that did not write this found that default too trusting. A topic with ticks and no `"ticks"`, as every upgraded one is, lost its protection at the third cut of a link that flaps, however long it had been steady. Now pauses become a habit only once they have lasted a tenth as long as the leader has seen the partition written, or an hour. The table above is unchanged, since those partitions pause from the start. The price is that a partition which is steady by day and bursts by night has gaps for the first hour of its pauses each night, unless `"ticks"` is `false`. What is still given up is such a third loss under a leader that is new, or after an hour of losses. 2ac8620d sealed every such hole.
+
 **A mistake.** At first an excused pause counted as an ordinary one of the `Rhythm`, whose slack would then have hidden the hole of a power cut. That was found by reading.
 
 **Tests.** `DroppedRecordsTest`.

@@ -25,7 +25,7 @@ public enum Assumption {
       Source::isOfATopic),
   PAUSES(
       "a topic without \"ticks\": true",
-      "a partition that has paused for over \"max_outage\" twice of late, or has \"ticks\": false, drops nothing in its pauses",
+      "a partition that has paused for over \"max_outage\" often of late, or has \"ticks\": false, drops nothing in its pauses",
       source ->
           source.isOfATopic()
               && !source.takesSilenceForIdleness()

@@ -47,10 +47,12 @@ final class PartitionHoles {
     long pauseMs = timeMs - rhythm.reachedMs();
     if (pauseMs >= SHORTEST_STEP_MS) {
       // Were a pause that is only excused taken for ordinary, it would hide those of outages.
-      boolean isExtraordinary = rhythm.suggestsALoss(pauseMs, safeMs) && isExpected();
+      boolean isExtraordinary = rhythm.suggestsALoss(pauseMs, safeMs) && isExpected(timeMs);
       boolean isOrdinary = rhythm.reachedMs() > 0 && !leapsTo(timeMs) && !isExtraordinary;
       if (rhythm.reachedMs() > 0 && pauseMs > safeMs && !touchesOverdueRecords(timeMs)) {
         pauses = pauses.and(rhythm.reachedMs(), timeMs);
+      } else if (rhythm.reachedMs() > 0 && pauseMs <= safeMs) {
+        pauses = pauses.afterWritingFor(pauseMs);
       }
       long writtenMs = Rhythm.isLive(timestampMs, timeMs, latenessMs) ? timestampMs : nowMs;
       rhythm =
@@ -67,7 +69,7 @@ final class PartitionHoles {
 
   private boolean leapsTo(long timeMs) {
     long holeMs = timeMs - rhythm.reachedMs();
-    boolean isUnexpected = rhythm.suggestsALoss(holeMs, safeMs) && !isExpected();
+    boolean isUnexpected = rhythm.suggestsALoss(holeMs, safeMs) && !isExpected(timeMs);
     boolean isLoss = (isUnexpected || skipsOverdueRecords(timeMs)) && !isTakenOver();
     if (isLoss) {
       // Records are out of order by up to the lateness, on either side.
@@ -79,8 +81,8 @@ final class PartitionHoles {
     return isLoss;
   }
 
-  private boolean isExpected() {
-    return pauses.explainOneFrom(rhythm.reachedMs(), ticks);
+  private boolean isExpected(long timeMs) {
+    return pauses.explain(rhythm.reachedMs(), timeMs, ticks);
   }
 
   private boolean skipsOverdueRecords(long timeMs) {

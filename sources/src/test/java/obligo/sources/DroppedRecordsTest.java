@@ -268,6 +268,17 @@ class DroppedRecordsTest {
   }
 
   @Test
+  void aPartitionThatHasLongBeenSteadyMakesNoHabitOfAFewCuts() {
+    begin(TOPIC);
+    for (long cutMs = 3_600_000; cutMs < 4_000_000; cutMs += 100_000) {
+      readUntil(cutMs, 1000);
+      readUntil(cutMs + 70_000, 0);
+    }
+    readUntil(4_000_000, 1000);
+    assertThat(node.gaps()).contains(3_630_000L, 3_730_000L, 3_830_000L, 3_930_000L);
+  }
+
+  @Test
   void outagesOfTheBrokersMakeNoHabit() {
     begin(TOPIC);
     for (long timeMs = 100_000; timeMs < 500_000; timeMs += 200_000) {
