@@ -1,6 +1,6 @@
 # dropped-posts-with-no-gap: a process had seen a sign of loss, and the source left no gap
 
-**Fixed.** Found by a model that did not write the sources, in [its attack](../attacking-the-writers.md). None of this concerned exact writers.
+**Fixed, but for one case below.** Found by a model that did not write the sources, in [its attack](../attacking-the-writers.md). None of this concerned exact writers.
 
 In each case a writer also lost a post for good, or was locked out. The source waited for `retry` and then sealed, so a paid sale could be `broken`. [Signs of loss](../signs-of-loss.md) has the options.
 
@@ -13,6 +13,8 @@ In each case a writer also lost a post for good, or was locked out. The source w
 | A record whose time could not be read was left out, and the others came again | Their return ended the whole doubt | It has a doubt of its own |
 | A list on one line had a bad record, and was dropped | The rest of that line was skipped, and taken for nothing | It counts as unread |
 
-**What is left** is covered by the [proofs](../writers-and-watermarks.md#what-no-design-can-know), since no process that can reach the leader has the sign: the refusing process dies first, or stays cut off for longer than `retry`. So does a post whose token is revoked before the news of it arrives, which a stranger could have sent.
+**What is left** is covered by the [proofs](../writers-and-watermarks.md#what-no-design-can-know), since no process that can reach the leader has the sign: the refusing process dies first, or stays cut off for longer than `retry`.
+
+**Still open.** The news of a refusal is dropped if the writer's token is revoked before a leader hears it. That was first counted among the proofs, since a stranger could have sent it. But the refusing process had checked the token, and could vouch for it with its own certificate. Found by reading, and no test shows it. To avoid it, revoke no token while a source has no leader.
 
 **Tests.** `DroppedPostsTest`, `RefusedPostsTest`, and `SourceSimulatorTest.aLossThatAProcessHasSeenIsNeverSealedOver`.

@@ -1,6 +1,6 @@
 # idle-any: after a long stop, an idle source of `"any"` stayed as far behind
 
-**Fixed where a machine that has led the source has not rebooted. Otherwise it is a delay that no design avoids.** The model that made sources distrust their clocks noted it.
+**Fixed where a machine that has led the source has not rebooted. If all its replicas' machines have, it is a delay that no design avoids. In between, it is still open.** The model that made sources distrust their clocks noted it.
 
 **How it showed.** All of a node's replicas stopped for an hour. Its verdicts were then an hour late until a writer posted a record or `until`. `status` said so.
 

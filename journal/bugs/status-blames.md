@@ -12,6 +12,6 @@ Found by the model that [attacked the durable path](h70-attacks-on-the-durable-p
 
 **Cost.** None.
 
-**A lower bound passed for a count.** `status` counts only about a thousand of each owner's stored instances that wait for a node. Whether one waits shows only in its row, and to read millions for each `status` would stall the monitor. It now says "at least" when it has stopped early, the console shows `≥`, and the JSON has `waiting_at_least`. `StoredAnswersTest.aCountThatLeavesSomeOutIsCalledALowerBound` replaces the test that wanted all 10,000 counted, and was expected to fail.
+**A lower bound passed for a count.** `status` counts only about a thousand of each owner's stored instances that wait for a node. Whether one waits shows only in its row, and to read millions for each `status` would stall the monitor. It now says "at least" when it has stopped early, the console shows `≥`, and the JSON has `waiting_at_least`. `StoredAnswersTest.aCountThatLeavesSomeOutIsCalledALowerBound` shows that. The full count is still missing, as **status-counts**: `allThatWaitForASilentNodeAreCounted` is expected to fail.
 
 **Still open.** Just after a change of the rules, `status` can briefly call a rule costly whose very many instances only wait for a silent node. It was seen once, on busy cores, and no test shows it.

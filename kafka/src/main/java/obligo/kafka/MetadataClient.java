@@ -99,7 +99,8 @@ final class MetadataClient implements AutoCloseable {
   }
 
   private boolean mayAnyAnswer(List<Node> brokers, Set<Integer> fresh) {
-    return brokers.stream().anyMatch(it -> !fresh.contains(it.id()) && !client.connectionFailed(it));
+    return brokers.stream()
+        .anyMatch(it -> !fresh.contains(it.id()) && !client.connectionFailed(it));
   }
 
   private boolean isOver(Set<Integer> awaited, Set<Integer> fresh, long waitedMs) {

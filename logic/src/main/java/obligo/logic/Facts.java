@@ -168,6 +168,11 @@ public final class Facts {
     slot(slot).replaceEvents(slot(slot).heardFromAll(), new EpochTotal(summary, field));
   }
 
+  /** Whether some node of the slot's place has a gap in these epochs. */
+  public boolean hasGap(int slot, long from, long to) {
+    return slot(slot).hasGap(from, to);
+  }
+
   /** Whether any slot has a match or a change in this epoch. */
   public boolean hasRowIn(long epoch) {
     return Arrays.stream(slots, 0, size)

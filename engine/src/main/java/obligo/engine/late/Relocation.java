@@ -35,7 +35,14 @@ public final class Relocation {
   private static final int FEW_FACTS = 64;
   private static final int MOST_MOVES = 1 << 10;
 
-  private record Move(Lookup lookup, int node, DelayedEvent late, boolean leaves, boolean joins) {}
+  private record Move(Lookup lookup, int node, DelayedEvent late, boolean leaves, boolean joins) {
+    /** A gap may be a lost journal, which had told of the event before it was read again. */
+    boolean mayCountTwiceIn(Facts facts) {
+      return joins
+          && lookup.need().compareTo(Need.COUNTS) >= 0
+          && facts.hasGap(lookup.slot(), late.earliest(), late.saved());
+    }
+  }
 
   private final int delay;
   private final List<Move> moves = new ArrayList<>(0);
@@ -155,7 +162,9 @@ public final class Relocation {
 
   /** Changes the facts that proved the verdict. Returns false if it has left them as they were. */
   public boolean applyTo(Facts facts) {
-    if (moved.isEmpty() || facts.size() > MOST_FACTS) {
+    if (moved.isEmpty()
+        || facts.size() > MOST_FACTS
+        || moves.stream().anyMatch(it -> it.mayCountTwiceIn(facts))) {
       return false;
     }
     // All leave first, or one might take away another that has joined an epoch with few answers.

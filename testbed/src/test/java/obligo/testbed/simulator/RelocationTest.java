@@ -2,6 +2,7 @@ package obligo.testbed.simulator;
 
 import static obligo.model.Verdict.BROKEN;
 import static obligo.model.Verdict.MET;
+import static obligo.model.Verdict.UNDECIDED;
 import static obligo.testbed.simulator.StoringCluster.A;
 import static obligo.testbed.simulator.StoringCluster.AUTH;
 import static obligo.testbed.simulator.StoringCluster.B;
@@ -20,6 +21,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.DelayedEvent;
 import obligo.model.Event;
@@ -77,6 +79,44 @@ class RelocationTest {
     nodes.seal(B, events(CAPTURE, 2, 3));
     nodes.idle(30);
     assertThat(nodes.named).containsExactly("r 0 " + MET, "r 1 " + MET, "r 2 " + BROKEN);
+  }
+
+  @Test
+  void aCaptureThatIsReadAgainAfterALostJournalIsNotMovedBesideItself() {
+    var nodes = judgeACaptureThatIsReadAgain(50);
+    assertThat(nodes.verdicts).containsExactly(UNDECIDED);
+  }
+
+  @Test
+  @KnownBug(value = "read-again-counts-twice", fails = "\\[BROKEN\\]")
+  void norIsItCountedAgainWhereItIsSaved() {
+    var nodes = judgeACaptureThatIsReadAgain(100);
+    assertThat(nodes.verdicts).containsExactly(UNDECIDED);
+  }
+
+  /** The owner has heard of the only capture, in epoch 30. It comes again in epoch 74, as late. */
+  private static StoringCluster judgeACaptureThatIsReadAgain(int window) {
+    var nodes =
+        new StoringCluster(
+            """
+            rule r on x: auth at a
+              expect count[0,%d](capture(id == x.id) at b) <= 1 and always[0,100] not leg at c
+            """
+                .formatted(window));
+    nodes.seal(A, events(AUTH, 1, 2));
+    nodes.idle(29);
+    nodes.seal(B, events(CAPTURE, 1, 2));
+    nodes.idle(3);
+    nodes.cluster.loseDisk(B);
+    nodes.cluster.save(B, new Batch(0, 0, List.of(), Batch.End.GAP, nodes.epoch - 1, false, false));
+    nodes.restart(B);
+    while (nodes.epoch < 74) {
+      nodes.end(B, new Batch(nodes.epoch, 0, List.of(), Batch.End.GAP, nodes.epoch, false, false));
+    }
+    var again = new DelayedEvent(30, 74, events(CAPTURE, 1, 2).getFirst());
+    nodes.end(B, LateMatchesTest.savedIn(74, List.of(again)));
+    nodes.idle(60);
+    return nodes;
   }
 
   /** Odd seeds use the store, which cannot count again what it has asked. Half have failovers. */

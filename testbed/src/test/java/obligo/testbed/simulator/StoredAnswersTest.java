@@ -22,6 +22,7 @@ import java.util.stream.LongStream;
 import obligo.backtest.Capacity;
 import obligo.engine.CannotResume;
 import obligo.engine.MonitorStatus;
+import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Verdict;
@@ -63,7 +64,19 @@ class StoredAnswersTest {
   }
 
   @Test
+  @KnownBug(value = "status-counts", fails = "expected: 10000L")
+  void allThatWaitForASilentNodeAreCounted() {
+    assertThat(waitOfTenThousand().instances().get("r")).isEqualTo(10_000L);
+  }
+
+  @Test
   void aCountThatLeavesSomeOutIsCalledALowerBound() {
+    MonitorStatus.Wait wait = waitOfTenThousand();
+    assertThat(wait.instances().get("r")).isBetween(1_000L, 10_000L);
+    assertThat(wait.isAtLeast()).isTrue();
+  }
+
+  private static MonitorStatus.Wait waitOfTenThousand() {
     var run =
         new StoringCluster(
             "rule r on h: auth at a expect eventually[0,50] capture(id == h.id) at b");
@@ -76,8 +89,7 @@ class StoredAnswersTest {
 
     MonitorStatus status = run.cluster.leader(A).orElseThrow().monitor().status();
     assertThat(status.waits()).map(MonitorStatus.Wait::node).containsExactly(B);
-    assertThat(status.waits().getFirst().instances().get("r")).isBetween(1_000L, 10_000L);
-    assertThat(status.waits().getFirst().isAtLeast()).isTrue();
+    return status.waits().getFirst();
   }
 
   @ParameterizedTest(name = "{0} instances, {1} epochs")
