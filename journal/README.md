@@ -125,6 +125,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Instances that outlive their partition](instances-that-outlive-their-partition.md)
 - [Rules after a restore](rules-after-a-restore.md)
 - [Pipelining appends](pipelining-appends.md)
+- [Checking packed and pipelined replication](checking-replication.md)
 - [Losing a site](losing-a-site.md)
 
 ## Changing a running cluster
