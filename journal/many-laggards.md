@@ -15,6 +15,7 @@ On full machines, half of a group of 348 is behind the rest at any time. Each op
 | **each batch names at most 16 moving nodes, and all silent ones** | chosen. Its common epoch waits for the other moving ones. A node is silent after a second without progress |
 
 A coverage may always understate, so no verdict can change. The price is that a batch with more than 16 moving laggards delays its other rows until they have caught up.
+An attack showed [that price to be too high](bugs/laggards-delayed-other-rules.md), so a hub with few open batches now names more.
 
 ## Silent nodes were dear too
 

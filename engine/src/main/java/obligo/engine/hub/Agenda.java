@@ -67,7 +67,11 @@ final class Agenda {
   private static final int FORWARDED_BYTES = 64;
   private static final long DROP_MS = 400;
   private static final long CREDIT_MS = 150;
+  private static final long SILENCE_MS = 1_000;
   private static final long OVERLOAD_MS = 10_000;
+
+  /** To name so many late nodes, in all open batches together, takes a small part of a round. */
+  static final int CHEAP_NAMES = 8_192;
 
   /** Work is counted in so many parts of a unit. A fed row or a match takes one. */
   static final int PARTS = 4;
@@ -83,11 +87,16 @@ final class Agenda {
   private final LateList behind = new LateList();
   private long dueMs = Long.MAX_VALUE;
   private final Present present = new Present();
+  private final int cheapNames;
   private long overloadedUntilMs = Long.MIN_VALUE;
   private long workDone;
   private long batchBytes;
   private long matchesHeld;
   private long mostMatches;
+
+  Agenda(int cheapNames) {
+    this.cheapNames = cheapNames;
+  }
 
   Rounds rounds() {
     return rounds;
@@ -205,9 +214,15 @@ final class Agenda {
     overloadedUntilMs = nowMs + OVERLOAD_MS;
   }
 
-  /** In an overload any node may be silent for seconds, so then all count as moving. */
+  /** In an overload any node may be silent for seconds, so it counts as moving for longer. */
   boolean isMoving(int node, long nowMs) {
-    return nowMs < overloadedUntilMs || present.isMoving(node, nowMs);
+    return present.hasMovedAfter(
+        node, nowMs - (nowMs < overloadedUntilMs ? OVERLOAD_MS : SILENCE_MS));
+  }
+
+  /** How many moving {@link Laggards} a batch may name. */
+  int mostNamed() {
+    return Math.max(Laggards.MOST_NAMED, cheapNames / Math.max(1, open.size()));
   }
 
   void charge(long parts) {

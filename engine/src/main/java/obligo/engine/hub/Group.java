@@ -168,7 +168,9 @@ final class Group {
     if (coverage.takeStragglers(Laggards.MOST_NAMED)) {
       agenda.noteOverload(nowMs);
     }
-    laggards = Laggards.of(coverage.published().late(), node -> agenda.isMoving(node, nowMs));
+    laggards =
+        Laggards.of(
+            coverage.published().late(), node -> agenda.isMoving(node, nowMs), agenda.mostNamed());
     agenda.charge(late().size() / Agenda.LATE_NODES_A_PART);
     return Math.min(
         coverage.deadlineMs(), laggards.areMany() ? nowMs + LOOK_AGAIN_MS : Long.MAX_VALUE);

@@ -11,26 +11,31 @@ import obligo.protocol.Coverage;
  *
  * <p>A batch that names late nodes is answered again whenever one of them gets on. If that were
  * done for all, an overloaded group would cost members squared for each batch, and so never catch
- * up. So a batch names only a few that are moving, and its common epoch waits for the others.
- * Silent ones are all named: they cause no answers, and may stay away for long.
+ * up. So while many batches are open, each names only a few that are moving, and its common epoch
+ * waits for the others. Silent ones are all named: they cause no answers, and may stay away for
+ * long.
  *
  * @param moving those of them that have lately got further
+ * @param mostNamed how many of those a batch may name
  */
-record Laggards(List<Coverage.Late> all, List<Coverage.Late> moving) {
-  static final Laggards NONE = new Laggards(List.of(), List.of());
+record Laggards(List<Coverage.Late> all, List<Coverage.Late> moving, int mostNamed) {
+  static final Laggards NONE = new Laggards(List.of(), List.of(), 0);
+
+  /** At a hub with very many open batches. */
   static final int MOST_NAMED = 16;
 
-  static Laggards of(List<Coverage.Late> late, IntPredicate isMoving) {
+  static Laggards of(List<Coverage.Late> late, IntPredicate isMoving, int mostNamed) {
     if (late.isEmpty()) {
       return NONE;
     }
     List<Coverage.Late> all = late.stream().sorted(comparingLong(Coverage.Late::through)).toList();
-    return new Laggards(all, all.stream().filter(each -> isMoving.test(each.node())).toList());
+    return new Laggards(
+        all, all.stream().filter(each -> isMoving.test(each.node())).toList(), mostNamed);
   }
 
   /** Whether they may hold a common epoch back. */
   boolean areMany() {
-    return moving.size() > MOST_NAMED;
+    return moving.size() > mostNamed;
   }
 
   /** The least epoch among a leg's nodes, or the group's common one. */
@@ -40,7 +45,7 @@ record Laggards(List<Coverage.Late> all, List<Coverage.Late> moving) {
 
   /** The common epoch of a leg's nodes, given that of the group. */
   long commonOf(Legs.Leg leg, long common) {
-    return areMany() ? epochOf(moving, leg, MOST_NAMED, common) : common;
+    return areMany() ? epochOf(moving, leg, mostNamed, common) : common;
   }
 
   /** The epoch of the leg's node that comes after so many others of the leg. */

@@ -18,16 +18,14 @@ final class Present {
   /** A turn, and one more that is missed. */
   private static final long SLACK_MS = 400;
 
-  private static final long SILENCE_MS = 1_000;
-
   /** By node, the first epoch that it has not told of, or 0. */
   private long[] next = {};
 
   /** The same as of the last look. */
   private long[] before = {};
 
-  /** By node, when it will count as silent unless it gets further. */
-  private long[] movingUntilMs = {};
+  /** By node, when it last got further. */
+  private long[] movedAtMs = {};
 
   /** The last epoch that some node has had, and later gone on from. */
   private long passed = -1;
@@ -53,10 +51,10 @@ final class Present {
     for (int node = 0; node < before.length; node++) {
       passed = next[node] > before[node] ? Math.max(passed, before[node] - 1) : passed;
     }
-    movingUntilMs = LongArrays.grow(movingUntilMs, next.length);
+    movedAtMs = LongArrays.grow(movedAtMs, next.length);
     for (int node = 0; node < next.length; node++) {
       if (next[node] > (node < before.length ? before[node] : 0)) {
-        movingUntilMs[node] = nowMs + SILENCE_MS;
+        movedAtMs[node] = nowMs;
       }
     }
     before = next.clone();
@@ -68,9 +66,9 @@ final class Present {
     return nowMs < stalledAtMs && passed <= median + TURN_EPOCHS ? median : newest;
   }
 
-  /** Whether a node has lately got further, as of the last look. */
-  boolean isMoving(int node, long nowMs) {
-    return node < before.length && before[node] > 0 && nowMs < movingUntilMs[node];
+  /** Whether a node has got further after this time, as of the last look. */
+  boolean hasMovedAfter(int node, long timeMs) {
+    return node < before.length && before[node] > 0 && movedAtMs[node] > timeMs;
   }
 
   /** When it will move on though no node does. */

@@ -55,7 +55,7 @@ public final class Router implements Answerer {
   private final int partitions;
   private final Supplier<HubLimits> room;
   private final FeedCatalogue feeds;
-  private final Agenda agenda = new Agenda();
+  private final Agenda agenda = new Agenda(Agenda.CHEAP_NAMES);
   private final Deque<Arrival> arrivals = new ArrayDeque<>();
 
   /** Batches about instances that are late already. New ones do not wait behind them. */

@@ -13,7 +13,7 @@ class LaggardsTest {
   private static final int MEMBERS = 300;
   private static final int SLOW = 100;
 
-  private final Agenda agenda = new Agenda();
+  private final Agenda agenda = new Agenda(/* cheapNames= */ 0);
   private final Group group =
       new Group(agenda, IntStream.range(0, MEMBERS).toArray(), new long[MEMBERS]);
   private final Legs ofAll = legsAsking(_ -> true);
@@ -54,6 +54,18 @@ class LaggardsTest {
     assertThat(ofAll.coverage(told, behind).late())
         .containsExactlyElementsOf(
             IntStream.range(0, SLOW).mapToObj(node -> new Coverage.Late(node, 20 + node)).toList());
+  }
+
+  @Test
+  void theSilentAreNamedThoughOthersGoOnLagging() {
+    reach(_ -> 10);
+    for (int turn = 1; turn <= 60; turn++) {
+      long epoch = 10 + 2L * turn;
+      reach(node -> node < SLOW / 2 ? 10 : node < SLOW ? epoch : epoch + 10);
+    }
+
+    assertThat(ofAll.coverage(Coverage.NOTHING, behind).through()).isEqualTo(130);
+    assertThat(ofAll.coverage(Coverage.NOTHING, behind).late()).hasSize(SLOW / 2);
   }
 
   @Test

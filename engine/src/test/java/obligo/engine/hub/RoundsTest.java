@@ -21,7 +21,7 @@ class RoundsTest {
         }
       };
 
-  private final Agenda agenda = new Agenda();
+  private final Agenda agenda = new Agenda(/* cheapNames= */ 0);
 
   @Test
   void aNodeThatHasMissedATurnIsPassedOnAtOnceAndItsObligationsHardlyWait() {
