@@ -19,7 +19,8 @@ These were throwaway programs.
 
 **Many appends on their way.** `RandomFaultsTest` has one batch in flight, so even with `-Dapart` it hardly pipelines. This trial kept up to 16 in flight to three replicas in one JVM, with calls of 40 ms, and saw eight appends on their way at once.
 Events had uuids, optional and odd texts, and a type that the first schema lacks. One epoch in sixty had 12,000 events, and the journal was trimmed as it went. There were 37 faults: cuts, stalls, kills, empty disks, reordered calls and the death of all three.
-Of 8,195 acknowledged epochs none was lost. After each fault the last 60 were read at every replica, and 6,240 reads were right. Another 420 threw an I/O error. Probably the trimming had passed them while the reader waited for its replica, but that was not confirmed.
+Of 8,195 acknowledged epochs none was lost. After each fault the last 60 were read at every replica, and 6,240 reads were right. Another 420 threw an I/O error, whose cause was not kept.
+A second seed had 38 faults, 14,435 epochs and 5,820 right reads, and lost nothing. All its 1,020 failed reads were of epochs that the trial itself had released while it waited for the replica.
 
 **A ledger's backlog.** A Java ledger sent 1,600 epochs of 3,000 events as fast as it could to `obligo up`. Sixteen epochs were over `max_epoch_events`. Meanwhile the leader was paused for 5 s, all processes were asked to stop at once, one was killed, and all were killed.
 In both of two runs just those sixteen epochs failed, and there were 3,200 verdicts, one for each instance, in the numbers that the events imply. Only the 29 that read a gap were `undecided`. Stopping all took 2 s. How many requests were pipelined was not counted.
