@@ -15,7 +15,9 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import obligo.backtest.Conditions;
+import obligo.backtest.VirtualMonitor;
 import obligo.engine.Tuning;
+import obligo.state.MemoryStateStore;
 import obligo.testbed.simulator.RestorableCluster.Copy;
 import obligo.testbed.simulator.RestorableCluster.Logged;
 import org.junit.jupiter.api.Test;
@@ -88,8 +90,16 @@ class SalvagedInstancesTest {
   private long cut;
 
   private static RestorableCluster clusterWith(String rules) {
+    return clusterWith(rules, /* isLocal= */ false);
+  }
+
+  private static RestorableCluster clusterWith(String rules, boolean isLocal) {
     var trimsOften = new Tuning(Tuning.DEFAULT.epochMs(), Tuning.DEFAULT.fingerprintBits(), 40);
     var cluster = new RestorableCluster(rules, trimsOften, SLOW_COMMITS);
+    if (isLocal) {
+      cluster.virtual.useLocalJournals();
+      cluster.restartAll();
+    }
     IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(0));
     return cluster;
   }
@@ -193,6 +203,49 @@ class SalvagedInstancesTest {
     assertThat(cluster.verdicts("kept", 1, from, 200))
         .hasSize((int) (200 - from))
         .containsOnly(MET);
+  }
+
+  /** Its store has no copy, so the journals must still have what its rows are made from. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void localJournalsAreKeptForThem(int till) {
+    cluster = clusterWith("rule far on s: sale at tills expect eventually[0,900] paid(id == s.id + 700) at bank", /* isLocal= */ true);
+    Copy copy = cluster.copy(till);
+    cluster.trade(200);
+
+    loseAndAccept(copy, 0);
+    cluster.trade(200);
+    loseTheStore(till);
+    cluster.trade(400);
+    cluster.rest();
+
+    assertNoneIsRepeated();
+    assertThat(cluster.verdicts("far", till, 0, 90)).hasSize(90).containsOnly(MET);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theEndOfARuleGivesNoSecondVerdict(boolean abandons) {
+    Copy copy = cluster.copy(1);
+    cluster.trade(150);
+    String fewer = RULES.replaceAll("rule (endless|kept).*\n", "");
+    long start = abandons ? cluster.change(fewer, "kept") : cluster.change(fewer);
+    cluster.trade((int) (start - cluster.epoch()) + 10);
+    cluster.rest();
+    assertThat(cluster.verdicts("endless", 1, start - 5, start)).hasSize(5).containsOnly(UNDECIDED);
+
+    loseAndAccept(copy, 0);
+    cluster.trade(260);
+    cluster.rest();
+
+    assertNoneIsRepeated();
+    assertThat(cluster.verdicts("banned", 1, cut - 100, cut)).hasSize(100).containsOnly(BROKEN);
+  }
+
+  private void loseTheStore(int node) {
+    cluster.virtual.leader(node).ifPresent(VirtualMonitor::stop);
+    cluster.virtual.stores().replace(node, new MemoryStateStore());
+    cluster.restart(node);
   }
 
   /** The ledgers go on for so many epochs before the operator acts. */
