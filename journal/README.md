@@ -123,6 +123,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Rare faults of storage](rare-faults-of-storage.md)
 - [What storage must assume](what-storage-must-assume.md)
 - [Instances that outlive their partition](instances-that-outlive-their-partition.md)
+- [Attacking trimming, salvage and the index on disk](attacking-trimming-and-salvage.md)
 - [Rules after a restore](rules-after-a-restore.md)
 - [Pipelining appends](pipelining-appends.md)
 - [Checking packed and pipelined replication](checking-replication.md)

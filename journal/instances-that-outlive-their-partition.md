@@ -39,6 +39,7 @@ This assumes that no journal which was lost as well, and is then sent again, had
 - Instances of `on epoch` and `on start`, which have no rows, and those of rules that are too short to be stored.
 - One that reads a gap or an unknown state, even if the gap is older than the loss. A row cannot tell a ledger's gap from a trimmed journal.
 - One of a late trigger that had no row yet.
+- One whose rule is abandoned while it is in doubt, or whose store is lost later, if the journals have dropped what it read. It then gets no verdict, where another would be `undecided`.
 - All of them, if a process or a node does not answer `accept-loss`, or the control log was lost too.
 
 **Cost.** A row in doubt waits until all its nodes have reached `readThrough`, even if one of them decides it later by itself. If the store was never used, the whole journal's lasting instances are judged again.

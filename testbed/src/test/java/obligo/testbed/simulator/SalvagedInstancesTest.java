@@ -209,7 +209,10 @@ class SalvagedInstancesTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void localJournalsAreKeptForThem(int till) {
-    cluster = clusterWith("rule far on s: sale at tills expect eventually[0,900] paid(id == s.id + 700) at bank", /* isLocal= */ true);
+    cluster =
+        clusterWith(
+            "rule far on s: sale at tills expect eventually[0,900] paid(id == s.id + 700) at bank",
+            /* isLocal= */ true);
     Copy copy = cluster.copy(till);
     cluster.trade(200);
 
