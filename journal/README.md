@@ -165,6 +165,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [A simulator as harsh as life](a-harsher-simulator.md)
 - [Faults and overload at full size](faults-at-full-size.md)
 - [A hub whose members lag](many-laggards.md)
+- [Attacking totals, the gate and a hub's laggards](attacking-totals-the-gate-and-laggards.md)
 - [Relaying between hubs](relaying-between-hubs.md)
 - [Late verdicts with nothing failing](late-in-the-simulator.md)
 - [Generating Meridian, and judging it at five million verdicts a second](synthetic-workload.md)
