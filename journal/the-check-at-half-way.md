@@ -2,7 +2,7 @@
 
 A model that wrote none of the code checked `299ac1fe` against `dacec842`, in 35 minutes. Later commits were not run. No failed run was repeated on the same build, and no limit or seed was changed.
 
-- **One run of the fault check failed.** Two [needless gaps](bugs/a-post-that-returned-left-a-gap.md) made 468 instances `undecided`. No run had a false `met` or `broken`, or a verdict that was lost, reversed or repeated.
+- **One of eight runs of the fault check failed.** Two [needless gaps](bugs/a-post-that-returned-left-a-gap.md) made 468 instances `undecided`. No run had a false `met` or `broken`, or a verdict that was lost, reversed or repeated.
 - **All traffic together is halved.** That costs 17 to 20% more cores, and the median delay is 12 to 27% longer.
 - One test was deleted by accident, and five epochs across sites are now listed as not kept.
 
@@ -56,6 +56,9 @@ Each run had four cores of a machine whose load average was between 45 and 190 o
 | `storm-posts` | 583161 | 71,801 | **failed** `verdicts-are-right` and `reasons-are-true`: 468 are [needlessly `undecided`](bugs/a-post-that-returned-left-a-gap.md) |
 | `hubs` | 583181 | 353,044 | held |
 | `upgrade`, from `2ac8620d` | 583201 | 50,803 | held |
+| `backup` | 583241 | 147,082 | held |
+| `storm-random` | 583261 | 208,246 | held |
+| `storm-exact` | 583281 | 57,609 | held |
 | `storm-posts` on the old build, to compare | 583161 | 76,587 | held, with no `undecided` |
 
 The ids are those of [the list of promises](../docs/promises.md), which has all that the manual promises. The first five rows are the project's five promises.
@@ -71,6 +74,8 @@ The ids are those of [the list of promises](../docs/promises.md), which has all 
 | A change of rules is made once, everywhere | R1, R2, R4 | held |
 | Stored instances survive crashes, and sums are right | N2, N7 | held |
 | No monitor fails, tokens keep to their roles, and logs hold no secrets | L10, A1, A2, A7 | held |
+| A backup restores all that came before it | B1, B10 | held |
+| With exact writers, no fault changes a verdict | K16 | held |
 | The open instances of the last release are taken over | N11 | held |
 | Bad or full disks, power cuts, sites, Kafka, the attacks, the chores, overload, and full size | S3 to S6, S9 to S12, G1 to G9, K3 to K5, L1 to L9, D2 to D4, D18, D19, and all not named above | **not checked** |
 
