@@ -26,7 +26,7 @@ public record RuleSetSummary(
   RuleSetSummary(RuleSet of, @Nullable RuleSetSummary before) {
     this(
         of.topology(),
-        shared(of.schema(), before == null ? null : before.schema),
+        before != null && isSame(before.schema, of.schema()) ? before.schema : of.schema(),
         of.states().stream().map(State::name).toList(),
         shared(namesOf(of.rules().stream()), before == null ? null : before.rules),
         shared(
@@ -40,6 +40,12 @@ public record RuleSetSummary(
   Stream<String> rulesOfEvents() {
     var global = Set.copyOf(globalRules);
     return rules.stream().filter(name -> !global.contains(name));
+  }
+
+  /** Equal schemas can still differ in their added fields. */
+  private static boolean isSame(Schema one, Schema other) {
+    return one.equals(other)
+        && one.types().stream().allMatch(it -> it.fields().equals(other.type(it.id()).fields()));
   }
 
   private static List<String> namesOf(Stream<Rule> rules) {

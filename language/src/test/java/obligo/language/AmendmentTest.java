@@ -75,6 +75,22 @@ class AmendmentTest {
   }
 
   @Test
+  void aSummaryHasTheFieldsThatItsVersionAddedAndSharesASchemaThatIsTheSame() {
+    String events = EVENTS.replace("up(id: int)", "up(id: int, fee: int?)");
+    Rulebook book = Rulebook.of(Rules.compile(EVENTS, crew("a", "b")));
+    for (String text : List.of(events, events + RULE.formatted(0, 1))) {
+      var files = List.of(new RuleFile("rules.obl", text));
+      int next = book.version() + 1;
+      book = book.extend(next, next, Amendment.of(book.newest(), files, crew("a", "b")).bytes());
+    }
+
+    assertThat(book.versions())
+        .extracting(version -> version.summary().schema().addedFields())
+        .containsExactly(0, 1, 1);
+    assertThat(book.version(3).summary().schema()).isSameAs(book.version(2).summary().schema());
+  }
+
+  @Test
   void damagedBytesAreRefusedBeforeAnythingIsCompiled() {
     RuleSet base = Rules.compile(EVENTS, crew("a"));
     byte[] bytes = Amendment.of(base, files(rules(3), 1), crew("a")).bytes();
