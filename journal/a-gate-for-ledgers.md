@@ -55,3 +55,17 @@ A probe now stays open, and says how far its node is. That ended [refusals in va
 - **To probe every awaited node.** Under a slow hub all owners did so at once, for every member of their groups. An owner now probes a sample of about 16, those known to be late first. So it can be refused in vain, for up to 90 s, if the sample misses a node that has stopped.
 - **Probes of 200 epochs, sent when needed.** They queue at the slow hub like all else, and were out of date when they came back.
 - **To call a node stopped after 1 s.** Two full nodes that await each other then hid each other's overflow before either ledger had insisted for its 2 s, and got 212 epochs of 500 through. It is now 3 s.
+
+## A failure that was not the gate's
+
+`SilentLedgerTest` once gave up waiting for a save, and we suspected the gate. But the test fails at once on a 429, and it got none.
+Every test process on that machine had logged nothing for 4.5 s, and then leaders stepped down in all that ran clusters. Node `a` had a new leader a second later, which had 2.5 million instances to replay. A stand-in that is catching up keeps the lead for up to a minute. The test posted only to the first process, and did not follow its redirect.
+
+We froze the test's process for 4.5 s at that point, once for each way of posting:
+
+| the test | answers after the freeze |
+| --- | --- |
+| posts only to the first process | 503 for 0.7 s, then 307 for 22 s, until the lead came back |
+| follows the redirect, as a ledger must | 503 for 0.7 s, then 200 for all 40 batches |
+
+So the test now follows the redirect, with the same workload and limits. It also fails at once on any answer but 200, 307 and 503. It no longer fails just because the lead stays away for a minute.

@@ -2,6 +2,7 @@ package obligo.node;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -236,6 +237,16 @@ final class LocalServers implements AutoCloseable {
   HttpResponse<String> post(String process, String batches, String bearer) {
     var body = HttpRequest.BodyPublishers.ofString(batches.replace('\'', '"'));
     return send(request(process, "/v1/batches", bearer).POST(body));
+  }
+
+  /** Posts batches to a process, and then to the leader if it names one, as a ledger does. */
+  HttpResponse<String> postFollowingARedirect(String process, String batches) {
+    HttpResponse<String> answer = post(process, batches);
+    if (answer.statusCode() != 307) {
+      return answer;
+    }
+    URI leader = URI.create(answer.headers().firstValue("Location").orElseThrow());
+    return send(HttpRequest.newBuilder(answer.request(), (_, _) -> true).uri(leader));
   }
 
   /** Posts batches to one process after another, until one gives an answer that is final. */

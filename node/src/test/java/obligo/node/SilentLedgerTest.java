@@ -57,12 +57,14 @@ class SilentLedgerTest {
             Long.valueOf(epoch).equals(cluster.status("a").nodes().getFirst().progressedThrough()));
   }
 
+  /** A pause of the machine moves the lead, and a busy stand-in keeps it for up to a minute. */
   private static void save(LocalServers cluster, String members) {
+    String batch = "{'node':'a'," + members + "}";
     Await.until(
         "a saves its batch",
         () -> {
-          var answer = cluster.post("a", "{'node':'a'," + members + "}");
-          assertThat(answer.statusCode()).as(answer.body()).isNotEqualTo(429);
+          var answer = cluster.postFollowingARedirect("a", batch);
+          assertThat(answer.statusCode()).as(answer.body()).isIn(200, 307, 503);
           return answer.statusCode() == 200;
         });
   }
