@@ -62,3 +62,18 @@ but the runs were not alternated and the machine's other load varied, so they do
 ## What was left open
 
 Five more ways to a false verdict are in [Seals that were guesses](seals-that-were-guesses.md).
+
+## A test that needed a wrong answer
+
+`PostsUnderFaultsTest` asked for at least one false alarm from too little lateness. It got none at a39b2126, on a machine with a load of about 130. That run kept no other figures, so its cause is inferred.
+
+A false alarm needs its verdict to be given before the late event comes, and the two race. The same load, for a shorter time, gave:
+
+| cores | late payments | false alarms |
+| --- | --- | --- |
+| four | 197 | 184 |
+| one | 2, which widened the bank's lateness to 34 s | 17 |
+
+On one core, 54 of 240,000 instances were `undecided`, so no gap had hidden the alarms.
+
+The test keeps its load and its limits. It now asks that some event was late. If there is no false alarm, it allows no more `undecided` than the two instances of each late event. A second test holds a payment back until its verdict is logged, and asks for exactly that false alarm, with its explanation.

@@ -103,20 +103,57 @@ final class OrdersCluster implements AutoCloseable {
 
   /** Each future gives what its {@link ServiceInstance#call} does. */
   List<Future<Long>> send(Orders orders) {
+    connectShippers();
+    List<Future<Long>> sending = new ArrayList<>();
+    for (int each = 0; each < shippers.size(); each++) {
+      sending.add(
+          threads.submit(new ServiceInstance(orders, each / 2, each % 2, shippers.get(each))));
+    }
+    return sending;
+  }
+
+  private void connectShippers() {
     List<URI> urls =
         Stream.concat(Orders.SERVICES.stream(), Stream.of("log-0"))
             .map(name -> cluster.deployment().process(name).url(cluster.deployment().settings()))
             .toList();
-    List<Future<Long>> sending = new ArrayList<>();
     for (int each = 0; each < 2 * Orders.SERVICES.size(); each++) {
       shippers.add(
           broker.isPresent()
               ? new KafkaShipper(broker.get(), Orders.SERVICES.get(each / 2), each % 2)
               : new HttpShipper(each / 2, each % 2, urls, cluster.token()));
-      sending.add(
-          threads.submit(new ServiceInstance(orders, each / 2, each % 2, shippers.getLast())));
     }
-    return sending;
+  }
+
+  /** One order is paid and shipped in time, but its payment is sent after its verdicts. */
+  Orders sendAPaymentAfterItsVerdict() throws InterruptedException {
+    connectShippers();
+    Instant started = Instant.now();
+    keepAliveUntil(() -> status().nodes().stream().allMatch(node -> hasSealedAll(node, started)));
+    var orders = new Orders(1, System.currentTimeMillis(), 3000, 1, 1, 0);
+    long order = 0;
+    while (!orders.isMet("paid", order) || !orders.isMet("shipped", order)) {
+      order++;
+    }
+    shippers.get(0).post(orders.line(0, order));
+    shippers.get(4).post(orders.line(2, order));
+    awaitAllVerdicts();
+    shippers.get(2).post(orders.line(1, order));
+    return orders;
+  }
+
+  long lateEvents() {
+    return status().nodes().stream()
+        .mapToLong(node -> Objects.requireNonNull(node.source()).records().late())
+        .sum();
+  }
+
+  List<LoggedVerdict> logged(Verdict verdict) throws InterruptedException {
+    List<LoggedVerdict> found = new ArrayList<>();
+    try (var log = new Subscriber(cluster.connection().any(), VerdictQuery.ALL.withOnly(verdict))) {
+      log.forEach(found::add);
+    }
+    return found;
   }
 
   Optional<Broker> broker() {
@@ -246,13 +283,8 @@ final class OrdersCluster implements AutoCloseable {
   /** The broken verdicts that the sorted events would not give, each with its explanation. */
   Map<LoggedVerdict, String> falseAlarms(Orders orders) throws InterruptedException {
     awaitAllVerdicts();
-    List<LoggedVerdict> broken = new ArrayList<>();
-    try (var log =
-        new Subscriber(cluster.connection().any(), VerdictQuery.ALL.withOnly(Verdict.BROKEN))) {
-      log.forEach(broken::add);
-    }
     var operator = new Operator(cluster.connection().any());
-    return broken.stream()
+    return logged(Verdict.BROKEN).stream()
         .filter(
             it -> orders.isMet(it.rule(), (Long) Objects.requireNonNull(it.trigger().get("order"))))
         .collect(

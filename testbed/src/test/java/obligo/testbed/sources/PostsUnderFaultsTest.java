@@ -10,6 +10,7 @@ import java.util.Random;
 import java.util.concurrent.Future;
 import obligo.client.LoggedVerdict;
 import obligo.golden.TakesMinutes;
+import obligo.model.Verdict;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,9 +92,26 @@ class PostsUnderFaultsTest {
               + alarms.keySet().stream()
                   .mapToLong(it -> it.epoch() / 10 - orders.startMs() / 1000)
                   .summaryStatistics());
-      assertThat(alarms.keySet())
-          .isNotEmpty()
-          .allMatch(it -> it.epoch() * 100 < orders.startMs() + 60_000);
+      long late = cluster.lateEvents();
+      long undecided = cluster.logged(Verdict.UNDECIDED).size();
+      System.out.println(late + " late events, " + undecided + " undecided");
+      assertThat(late).isPositive();
+      if (alarms.isEmpty()) {
+        // Each late event may have come before its verdicts, but no gap may have hidden them.
+        assertThat(undecided).isLessThanOrEqualTo(2 * late);
+      }
+      assertThat(alarms.keySet()).allMatch(it -> it.epoch() * 100 < orders.startMs() + 60_000);
+      assertThat(alarms.values()).allMatch(story -> story.contains("was late"));
+    }
+  }
+
+  @Test
+  @Timeout(300)
+  void aPaymentThatComesAfterItsVerdictIsAFalseAlarmAndIsExplained() throws Exception {
+    try (var cluster = new OrdersCluster(folder, "'lateness': '2s'")) {
+      Map<LoggedVerdict, String> alarms =
+          cluster.falseAlarms(cluster.sendAPaymentAfterItsVerdict());
+      assertThat(alarms.keySet()).extracting(LoggedVerdict::rule).containsExactly("paid");
       assertThat(alarms.values()).allMatch(story -> story.contains("was late"));
     }
   }
