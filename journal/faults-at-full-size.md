@@ -28,3 +28,15 @@ The simulator had missed both, since neither was counted as work. [Many laggards
 
 Hubs and owners now do bounded work for laggards, starved leaders keep their lead, and the index has no cliff. **Does the unseen workload keep up now, and if not, what gives way next?**
 The simulator could not make 348 members lag as full machines do, so it takes one more run of that workload on the same machines.
+
+**It no longer stops, but it does not keep up.** At `51b18092` there were 3 elections. All eight hubs were 60 to 94% busy from the first seconds, and waited for a core the rest of the time.
+One driver got its verdicts at full speed for 24 s, and then at a third of it or less, and a quarter were still owed 100 s after the load. They were not checked.
+
+- Starved nodes were silent for seconds, so they passed for absent, and hubs again spent 70% of their time on lists of them.
+- From the 30th second, rules with no deadline opened links from every member to their keepers. Handshakes took 13 cores, and bytes doubled.
+- From the 60th, quiet nodes' monitors took 95 cores, against 38 at first. We have no profile of that.
+
+## The third question
+
+Hubs now name few nodes throughout an overload, a backlog stays out of the store, one gate slows ledgers, copies are packed, and thin flows use one hub. **Which of the targets for faults and overload hold on separate machines, and what are the bytes?**
+It takes two runs of Meridian, since the faults must not overlap, and one of the unseen workload.

@@ -24,3 +24,8 @@ Our first version sorted each batch's list. In the simulator, with 400 nodes at 
 
 Two more costs of the same kind went. Each batch put every member's gap into a tree of its own, even a gap outside its window, such as the time before the cluster began: that was 6% of all samples of a healthy simulated run.
 And a close looked each member up in the list of late ones by a scan.
+
+## In an overload, silence means nothing
+
+The next run at full size still spent 70% of a hub's time on these lists. A starved node is silent for seconds, so it passed for absent and was named; and a node that has been named stays in the list until it has caught up.
+Now, when more than 16 members of a group get further and stay late, the hub takes all nodes for moving during the next ten seconds. Nodes that fall silent together, as a site does, never get further, so they are still named after a second.
