@@ -82,7 +82,9 @@ class StoredChangesTest {
     "level-7/grown, false",
     "level-7/grown, true",
     "level-8/grown, false",
-    "level-8/grown, true"
+    "level-8/grown, true",
+    "level-9/grown, false",
+    "level-9/grown, true"
   })
   @TakesMinutes
   void storedStepsGoOnWithAnAddedFieldAndNode(String sample, boolean fromBackup) throws Exception {
@@ -153,7 +155,8 @@ class StoredChangesTest {
         "level-6/lost-site-new",
         "level-7/lost-site-old",
         "level-7/lost-site-new",
-        "level-8/lost-site"
+        "level-8/lost-site",
+        "level-9/lost-site"
       })
   @TakesMinutes
   void theOtherSitesGoOnWithoutALostOne(String sample) throws Exception {
@@ -183,7 +186,8 @@ class StoredChangesTest {
         "level-6/lost-site-new",
         "level-7/lost-site-old",
         "level-7/lost-site-new",
-        "level-8/lost-site"
+        "level-8/lost-site",
+        "level-9/lost-site"
       })
   @TakesMinutes
   void aBackupFromBeforeTheLossBringsEverySiteBack(String sample) throws Exception {

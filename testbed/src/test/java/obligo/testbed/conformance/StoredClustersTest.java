@@ -54,7 +54,9 @@ class StoredClustersTest {
     "level-7/replicated, replicated",
     "level-7/stored, replicated",
     "level-8/replicated, replicated",
-    "level-8/stored, replicated"
+    "level-8/stored, replicated",
+    "level-9/replicated, replicated",
+    "level-9/stored, replicated"
   })
   @TakesMinutes
   void aClusterThatAReleaseWroteGoesOnToTheRightVerdicts(String name, String journal)

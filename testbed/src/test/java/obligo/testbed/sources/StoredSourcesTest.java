@@ -87,7 +87,8 @@ class StoredSourcesTest {
         "level-6/sources-new",
         "level-7/sources-old",
         "level-7/sources-new",
-        "level-8/sources"
+        "level-8/sources",
+        "level-9/sources"
       })
   void sourcesAndASinkGoOnFromWhereAReleaseLeftThem(String sample, @TempDir Path kafka)
       throws Exception {
