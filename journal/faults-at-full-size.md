@@ -40,3 +40,28 @@ One driver got its verdicts at full speed for 24 s, and then at a third of it or
 
 Hubs now name few nodes throughout an overload, a backlog stays out of the store, one gate slows ledgers, copies are packed, and thin flows use one hub. **Which of the targets for faults and overload hold on separate machines, and what are the bytes?**
 It takes two runs of Meridian, since the faults must not overlap, and one of the unseen workload.
+
+Only one of them was made: Meridian at `299ac1fe`, with seed 90214, for 254 s. **Its bytes fell, and a cut machine costs less, but no target for faults was met.**
+
+| | `dacec842` | `299ac1fe` | target |
+| --- | --- | --- | --- |
+| monitoring bytes an event, between faults | 4.9 to 5.3 | 4.0 to 4.2 | 3.4 |
+| messages, over the whole run | 4.6% | 2.7% | 2% |
+| copies: bytes an event; against a lean collector | 56; 2.36 | 26; 1.09 | 1.3 |
+| total share, over the whole run | 125% | 60% | 60% |
+| cores, between faults | 85 to 95 | 86 to 96 | 45 |
+| healthy: median delay, and the worst | 0.32 to 0.46 s; 7.9 s | 0.34 to 0.48 s; 12 s | 0.5 s |
+| the busiest node's machine is cut off: worst delay | 12 s | 7.4 s, and 3.6 after its return | 2 s |
+| a hub's machine is cut off | 19 s | 4.6 s | 2 s |
+| a site is away for 15 s: until it is as before | 58 s | not within 45 s | 10 s |
+| every machine loses its power | not run | the first verdicts after 65 s, and the median was 35 s when the load ended, at 72 s | on time at 45 s |
+
+Each is one run, on other machines, and the second's shares include a minute in which nothing was saved. The worst healthy delays came in the first ten seconds at the full rate. From second 99 to 117 the 99th percentile was 0.6 to 1.1 s.
+
+- No verdict was mistaken or repeated, of 1,268,912,996. **Two drivers gave up two minutes after the load, with 5,696 still owed.** Some 40 s later `status` said that every instance had its verdict, and `explain` found the two that we looked up in the log, as `met`. The others were not checked.
+- **One owner, r011, gave no verdict for some instances from second 126, during the site's absence, until 200 s later, after the power cut.** Its own machine was in another site, and it kept its lead. We do not know why. Relays between hubs were new in this run, and are the first suspect.
+- After the site's return, handshakes again took 10 cores.
+- After the power cut processes listened after about 50 s, and monitors then waited up to 22 s for their leases.
+
+The unseen workload, a minute's absence, a surge, a rolling restart and an overload have not been run on these machines since. In the simulator, that workload with 120 nodes and hubs 2.5 times overloaded had a cliff at second 51 at `c2210e92`, with 46,000 verdicts still owed at the end.
+At `c534ec33` its bytes stayed level, its worst delay was 43 s, and every verdict was right.

@@ -1,6 +1,7 @@
-# Some verdicts are late at full size
+# Verdicts are late at full size
 
-**Still open.** With 400 nodes on 200 virtual cores, about one verdict in 120 misses five epochs, on either core, by up to 2 s. After a site returns, a few take far more than 30 s to catch up.
+**Still open.** With 400 nodes on 200 virtual cores, Meridian misses five epochs for more than one verdict in a hundred, and recovers slowly from the absence of a site and from a power cut. After a site's absence, one node once stalled for 200 s.
+A workload whose rules search a group of 348 nodes overloads the eight hubs that `place` gives it, and falls minutes behind.
 Give the machines more cores, and keep other work off them. No test shows it, since one machine cannot hold such a cluster.
 
-[The runs](../the-new-core-at-full-size.md) have the figures, and the causes of the much longer stalls that were mended.
+[The latest runs](../faults-at-full-size.md) have the figures. [Earlier ones](../the-new-core-at-full-size.md) have the causes of stalls that were mended.
