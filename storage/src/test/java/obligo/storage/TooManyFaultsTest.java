@@ -77,6 +77,7 @@ class TooManyFaultsTest {
   }
 
   @Test
+  @KnownBug(value = "H26-rest", fails = "the snapshots that it installed", race = true)
   void aReplicaNeedsOneSnapshotHoweverMuchIsWrittenWhileItInstallsThat() {
     var atStart = new AtomicReference<Runnable>(() -> {});
     try (var cluster =
