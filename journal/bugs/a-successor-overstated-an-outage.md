@@ -21,3 +21,5 @@ The test failed again in that way, with four busy threads for each core. The bro
 **Still open.** If some partition is not steady, the absence still counts, and the gap may be needless. The leader epochs of the backlog's messages could show how long the old leader took them.
 
 **Test.** `DroppedRecordsTest.whatNobodyWatchedBeforeAShortOutageIsAGapOnlyIfASteadyPartitionHasAHole` fails without the fix.
+
+**That fix was taken back**, with its test, since it traded a needless gap for a possible false verdict. So the absence counts whether or not the partitions are steady.

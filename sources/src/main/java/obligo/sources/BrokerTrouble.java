@@ -39,11 +39,9 @@ final class BrokerTrouble {
     boolean begins = !lasts;
     // Producers that double their pauses may have missed a shorter time between two outages.
     if (begins && (sinceMs == 0 || seenMs - untilMs > Math.min(untilMs - sinceMs, retryMs))) {
-      // The reader may have been away. If no hole could show a loss, a short absence counts too.
-      boolean wouldShow = areAllSteady && sumOfEpochs != UNKNOWN && trouble == Trouble.SILENCE;
-      long absenceMs = wouldShow ? 0 : source.requireKafka().maxOutageMs();
-      boolean counts = nowMs - seenMs <= absenceMs + REPORTED_WITHIN_MS;
-      sinceMs = counts ? seenMs : nowMs - REPORTED_WITHIN_MS;
+      boolean wasWatched =
+          nowMs - seenMs <= source.requireKafka().maxOutageMs() + REPORTED_WITHIN_MS;
+      sinceMs = wasWatched ? seenMs : nowMs - REPORTED_WITHIN_MS;
       mayHaveHitProducers = false;
     }
     lasts = true;

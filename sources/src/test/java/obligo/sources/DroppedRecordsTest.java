@@ -85,31 +85,6 @@ class DroppedRecordsTest {
     assertGapFrom100sTo(0);
   }
 
-  /** The reader is away for 35 s, and then finds the brokers silent for 20 s. */
-  @ParameterizedTest(name = "written from {0} ms on")
-  @CsvSource({"101000, 0", "104000, 104000"})
-  void whatNobodyWatchedBeforeAShortOutageIsAGapOnlyIfASteadyPartitionHasAHole(
-      long keptFromMs, long gapUntilMs) {
-    begin(TOPIC);
-    readUntil(100_000, 500);
-    node.runUntil(135_000);
-    failUntil(155_000, Trouble.SILENCE);
-    writeTicks(keptFromMs, 155_000);
-    epochs++;
-    readUntil(400_000, 1000);
-    assertGapFrom100sTo(gapUntilMs);
-  }
-
-  @Test
-  void butItCountsTowardsTheOutageIfNoHoleCouldShow() {
-    begin(CUT);
-    readUntil(100_000, 0);
-    node.runUntil(135_000);
-    failUntil(155_000, Trouble.SILENCE);
-    readUntil(400_000, 0);
-    assertGapFrom100sTo(155_000);
-  }
-
   @ParameterizedTest(name = "open for {0} s")
   @CsvSource({"2, 170000", "20, 0"})
   void twoOutagesAreOneIfProducersMayHaveMissedTheTimeBetween(long seconds, long gapUntilMs) {
