@@ -56,3 +56,8 @@ A node has a turn, an answer and a record five times a second, which is 7.5% of 
 ## Left
 
 Routers are still the partitions' leaders, with one thread. A relay keeps nothing, and any hub could be one, so lanes or more routers would need only another choice of relay. At 4,000 nodes, 80 hubs would trade about 200,000 packets a second by estimate, against 2.6 million. That was not run.
+
+## The timing of records was taken back
+
+Timing records from the end of an epoch made a straggler's verdict take 285 ms where its test allows 280, and one beside nested windows take 504. A shorter age mended only the first. The delay comes before the bytes, so it was reverted.
+The figures above, and those of the [run at full size](faults-at-full-size.md#the-third-question), were taken with it.

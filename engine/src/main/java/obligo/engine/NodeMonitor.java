@@ -78,7 +78,7 @@ public final class NodeMonitor implements Monitor {
   private final Sessions sessions;
   private final Transport transport;
   private final JournalRelease release;
-  private final RecordTimer records;
+  private final RecordTimer records = new RecordTimer();
   private final Effort effort = new Effort();
   private final SaveTimes saves = new SaveTimes();
   private final Durability durability;
@@ -106,7 +106,6 @@ public final class NodeMonitor implements Monitor {
     this.durability = durability;
     hub = context.layout().hubOf(self);
     producer = context.newProducer();
-    records = new RecordTimer(context.epochMs());
     failures = new FailureWindow(context.limits().failuresInFlight());
     gap = new LoggedGap(producer);
     schema = context.rulebook().firstSchema();

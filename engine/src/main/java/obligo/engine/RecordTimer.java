@@ -9,32 +9,15 @@ final class RecordTimer {
   static final long NEVER = Long.MAX_VALUE;
 
   /** By this age, an epoch has had its turn and the hubs' rounds. */
-  private static final int AGE_MS = 265;
-
-  /** News that has just missed that record waits until this age, by when the next turn has come. */
-  private static final int LATER_AGE_MS = 320;
-
-  /** Saves are taken to be slower by so much with each one, until a quick one says otherwise. */
-  private static final int DRIFT_MS = 2;
-
-  /** A save that seems later than this follows a pause of the ledger. */
-  private static final int LONGEST_SAVE_MS = 400;
+  private static final int AGE_MS = 250;
 
   private static final int LEAST_WAIT_MS = 10;
   private static final int EPOCH_MS = 100;
 
-  private final int epochMs;
   private long next;
-
-  /** When the last epoch would have been saved, had that been quick. Nodes agree on this. */
-  private long savedAtMs = Long.MIN_VALUE / 2;
-
+  private long savedAtMs;
   private long dueMs = NEVER;
   private int ageMs = AGE_MS;
-
-  RecordTimer(int epochMs) {
-    this.epochMs = epochMs;
-  }
 
   /** See {@link SaveTimes}. An epoch then has its turn at once. */
   void setHasty(boolean isHasty) {
@@ -47,9 +30,8 @@ final class RecordTimer {
       return NEVER;
     }
     long first = next;
-    long expectedMs = savedAtMs + Math.min(nextEpoch - next, LONGEST_SAVE_MS) * epochMs + DRIFT_MS;
     next = nextEpoch;
-    savedAtMs = nowMs - expectedMs > LONGEST_SAVE_MS ? nowMs : Math.min(nowMs, expectedMs);
+    savedAtMs = nowMs;
     return first;
   }
 
@@ -61,10 +43,8 @@ final class RecordTimer {
    */
   void noteNews(long oldest, long nowMs) {
     if (oldest != NEVER || dueMs == NEVER) {
-      boolean isYoung = oldest < next && oldest >= next - 1 - LATER_AGE_MS / EPOCH_MS;
-      long endedAtMs = savedAtMs - (next - 1 - oldest) * EPOCH_MS;
-      long firstMs = endedAtMs + ageMs;
-      long oldAtMs = !isYoung ? nowMs : nowMs < firstMs ? firstMs : firstMs + LATER_AGE_MS - AGE_MS;
+      boolean isYoung = oldest < next && oldest >= next - 1 - ageMs / EPOCH_MS;
+      long oldAtMs = isYoung ? savedAtMs - (next - 1 - oldest) * EPOCH_MS + ageMs : nowMs;
       dueMs = Math.min(dueMs, Math.max(oldAtMs, nowMs + LEAST_WAIT_MS));
     }
   }
