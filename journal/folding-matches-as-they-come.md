@@ -66,3 +66,7 @@ One waited for a silent node that it did not need, which a horizon allows.
 - The obligation of a step that is done stays in its settler's store until its window ends.
 - A `distinct` keeps each different value. An aggregate whose window slides further than a quarter of its length keeps a row for each epoch and node.
 - Only instances in the heap get totals from a settler, and only about one node. Each new batch reads the key's past again.
+
+## A skipped judgement lost a wake-up
+
+To save work, a stored instance with steps was judged only once in a step. But the deadline or the forerunner that had called for the second judgement was used up, so nothing woke the instance again. Seed 5 of `language_changing` then left two instances with no verdict. The skip was taken back.

@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -77,10 +76,6 @@ public final class DurableOwner {
 
   private Map<String, Integer> wokenBefore = Map.of();
   private @Nullable AskedSource lastHeard;
-
-  /** The instances with steps that have been judged in this step, since a cursor last moved. */
-  private final Set<InstanceId> upToDate = new HashSet<>();
-
   private long ownFailures;
   private int longestJudgement;
 
@@ -172,14 +167,13 @@ public final class DurableOwner {
    */
   public int step(int budget) {
     review.noteVersion(context.plans().rulebook().version());
-    upToDate.clear();
     int work = takeNews(budget);
     if (!isConsistent()) {
       return work;
     }
     int left = budget;
     for (InstanceId id; left > 0 && (id = steps.forerunners().takeWoken()) != null; ) {
-      left -= upToDate.contains(id) ? 0 : judge(instances.get(id));
+      left -= judge(instances.get(id));
     }
     for (AskedSource asked : sources.all()) {
       if (left > 0) {
@@ -200,9 +194,7 @@ public final class DurableOwner {
       Collection<InstanceId> due, Function<InstanceId, @Nullable StoredInstance> rows, int budget) {
     int work = 0;
     for (InstanceId id : new LinkedHashSet<>(due)) {
-      if (upToDate.contains(id)) {
-        work++;
-      } else if (work < budget) {
+      if (work < budget) {
         work += judge(rows.apply(id));
       } else {
         var _ = arrivingFor(id);
@@ -309,7 +301,6 @@ public final class DurableOwner {
       woken = new HashMap<>();
     }
     lastHeard = asked;
-    upToDate.clear();
     Matches matches = news.answers().matches();
     Map<InstanceId, Matches> byRow = new HashMap<>();
     for (int row = 0; row < matches.size(); row++) {
@@ -418,8 +409,6 @@ public final class DurableOwner {
     Judge.Decision decision = instance == null ? null : judge.judge(instance);
     if (instance != null && decision != null) {
       decide(instance.id, unlessDoubted(instance, decision));
-    } else if (instance != null && !instance.steps.isEmpty()) {
-      upToDate.add(instance.id);
     }
     int work = instance == null ? 1 : judge.finish();
     longestJudgement = Math.max(longestJudgement, work);
