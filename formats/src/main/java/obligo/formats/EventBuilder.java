@@ -24,13 +24,13 @@ public final class EventBuilder {
   private static final long EXACT_DOUBLES = 1L << 53;
 
   /** A number as JSON writes it, which no float has rounded. */
-  record Digits(String text) {
+  public record Digits(String text) {
     private static final int LONGEST = 1000;
 
     private static final Pattern PLAIN = Pattern.compile("-?[0-9]+(\\.[0-9]+)?");
 
     /** The digits of an int or a decimal with no exponent; any other text as it is. */
-    static Object ifPlain(String text) {
+    public static Object ifPlain(String text) {
       return PLAIN.matcher(text).matches() ? new Digits(text) : text;
     }
   }
@@ -112,7 +112,8 @@ public final class EventBuilder {
     return -1;
   }
 
-  void set(int place, @Nullable Object value) {
+  /** The same for the field at that place in the declaration. */
+  public void set(int place, @Nullable Object value) {
     Field field = type.fields().get(place);
     if (given[place]) {
       throw bad(field, "is given twice");

@@ -93,9 +93,9 @@ public final class EventJson {
   public Event ofTexts(EventType type, Function<String, @Nullable String> textOfField) {
     EventBuilder event = new EventBuilder(type, vocabulary.topology());
     for (Field field : type.fields()) {
-      String text = textOfField.apply(field.name());
-      if (text != null && !(text.isEmpty() && field.isOptional())) {
-        event.set(field.name(), valueOfText(field, text));
+      Object value = valueOfText(field, textOfField.apply(field.name()));
+      if (value != null) {
+        event.set(field.name(), value);
       }
     }
     return event.build();
@@ -223,8 +223,11 @@ public final class EventJson {
     };
   }
 
-  private static Object valueOfText(Field field, String text) {
-    if (field.type() == FieldType.BOOL && text.matches("(?i)true|false")) {
+  /** A table's cell, as {@link EventBuilder} takes it for that field. Null if it is absent. */
+  public static @Nullable Object valueOfText(Field field, @Nullable String text) {
+    if (text == null || (text.isEmpty() && field.isOptional())) {
+      return null;
+    } else if (field.type() == FieldType.BOOL && text.matches("(?i)true|false")) {
       return Boolean.valueOf(text);
     }
     return field.type() == FieldType.INT ? EventBuilder.Digits.ifPlain(text) : text;
@@ -303,7 +306,8 @@ public final class EventJson {
     }
   }
 
-  private static Object readValue(JsonParser in) {
+  /** The scalar that the parser has just begun, as {@link EventBuilder} takes it. */
+  public static Object readValue(JsonParser in) {
     return switch (in.currentToken()) {
       case VALUE_STRING -> in.getString();
       case VALUE_NUMBER_INT -> in.getNumberValue();

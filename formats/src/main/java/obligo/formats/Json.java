@@ -160,6 +160,18 @@ public final class Json {
     throw bad("must be a list");
   }
 
+  public boolean isList() {
+    return value instanceof Elements;
+  }
+
+  /** A {@code String}, a {@code Number} or a {@code Boolean}. Empty if it is null. */
+  public Optional<Object> scalar() {
+    if (value instanceof Members || isList()) {
+      throw bad("must be a string, a number, true, false or null");
+    }
+    return Optional.ofNullable(value);
+  }
+
   public boolean isText() {
     return value instanceof String;
   }

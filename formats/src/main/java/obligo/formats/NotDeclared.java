@@ -11,4 +11,10 @@ public final class NotDeclared extends BadInput {
   public NotDeclared(String message) {
     super(message);
   }
+
+  /** The same kind of complaint, which begins by saying where. */
+  public static BadInput orBadInput(String where, BadInput flaw) {
+    String message = where + flaw.getMessage();
+    return flaw instanceof NotDeclared ? new NotDeclared(message) : new BadInput(message, flaw);
+  }
 }

@@ -59,7 +59,7 @@ public final class FolderListing {
   }
 
   /** Unlike the JDK's reader, this one fails at anything after the last gzip member. */
-  private static InputStream unpacked(InputStream bytes) throws IOException {
+  public static InputStream unpacked(InputStream bytes) throws IOException {
     var gzip =
         GzipCompressorInputStream.builder().setInputStream(bytes).setDecompressConcatenated(true);
     return new FilterInputStream(gzip.get()) {

@@ -44,7 +44,7 @@ paths:
         - {name: gap, in: query, description: "Events of any writer may have been lost, so the open epochs up to now end as gaps. With seq, only those between this writer's last until and this one.", schema: {type: boolean, const: true}}
       requestBody:
         description: >-
-          At most 16 MiB of JSON objects, one a line or in a list, shaped as sources.json says.
+          At most 16 MiB of JSON objects, one a line or in a list, shaped as sources.json says. It may be packed with gzip, and must then also unpack to no more.
           If its records have no ids, a body that is sent again with the same Idempotency-Key header is saved once.
         content:
           application/x-ndjson:
@@ -1261,7 +1261,7 @@ components:
         saved: {type: integer, format: int64}
         late: {type: integer, format: int64, description: "Those of the saved events whose own epochs had been sealed, so that they went to a later one."}
         repeated: {type: integer, format: int64}
-        passed_over: {type: integer, format: int64, description: Records of types that are not declared.}
+        passed_over: {type: integer, format: int64, description: "Records of types that are not declared, or that no entry of the source's events fits."}
 
     TopicPosition:
       type: object

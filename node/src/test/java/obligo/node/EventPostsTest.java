@@ -1,15 +1,19 @@
 package obligo.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import obligo.formats.Json;
 import obligo.node.report.ClusterStatus;
 import obligo.node.report.Trouble;
@@ -146,6 +150,36 @@ class EventPostsTest {
     cluster.awaitFirstSeats();
     Await.until(
         "it passes over", () -> post("b", "b/events", "{'type': 'noise'}").statusCode() == 200);
+  }
+
+  @Test
+  void aPackedPostIsTakenAtAnyProcessAndLimitedByWhatItUnpacksTo() throws IOException {
+    byte[] sound = gzip("{\"type\": \"noise\"}\n".repeat(3));
+    byte[] bomb = gzip(" ".repeat(17 << 20));
+    for (String process : List.of("b", "log-1")) {
+      Await.until(
+          "it is taken", () -> postPacked(process, "gzip", sound).body().contains("over\":3"));
+      assertThat(postPacked(process, "gzip", bomb).statusCode()).isEqualTo(413);
+      assertThat(postPacked(process, "gzip", Arrays.copyOf(sound, sound.length - 3)).body())
+          .contains("400", "cannot be unpacked");
+    }
+    assertThat(postPacked("b", "br", new byte[] {1}).body()).contains("only with gzip");
+  }
+
+  private static byte[] gzip(String text) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var out = new GZIPOutputStream(bytes)) {
+      out.write(text.getBytes(UTF_8));
+    }
+    return bytes.toByteArray();
+  }
+
+  private HttpResponse<String> postPacked(String process, String coding, byte[] body) {
+    return cluster.send(
+        cluster
+            .request(process, "/v1/nodes/b/events", cluster.token)
+            .header("Content-Encoding", coding)
+            .POST(HttpRequest.BodyPublishers.ofByteArray(body)));
   }
 
   @Test

@@ -1,10 +1,9 @@
 package obligo.sources;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import obligo.sources.Offsets.Mark;
@@ -16,6 +15,8 @@ import obligo.sources.Offsets.Mark;
  * saved ones. A successor begins the scan again.
  */
 final class BacklogScan {
+  private static final int STRAGGLERS_AT_A_TIME = 50_000;
+
   private static final int MOST_IDS = 100_000;
   private static final int SHARE_OF_THE_SOURCES_IDS = 5;
 
@@ -105,20 +106,35 @@ final class BacklogScan {
   }
 
   private void noteStragglers(TopicRecords read, Cursor cursor) {
-    SortedMap<Long, SourceRecord> behind = new TreeMap<>();
+    List<SourceRecord> behind = new ArrayList<>();
+    List<Long> offsets = new ArrayList<>();
     for (int i = 0; i < read.part().messages().size(); i++) {
-      SourceRecord record = read.recordOrNothing(i);
-      long timeMs = record.timeMs();
-      if (timeMs < cursor.greatestMs - statedLatenessMs()
-          && timeMs >= live.sealedUntilMs()
-          && matters.test(record)) {
-        behind.put(read.offsetAfter(i), record);
+      for (SourceRecord record : read.givenOrNothing(i)) {
+        long timeMs = record.timeMs();
+        if (timeMs < cursor.greatestMs - statedLatenessMs()
+            && timeMs >= live.sealedUntilMs()
+            && matters.test(record)) {
+          behind.add(record);
+          offsets.add(read.offsetAfter(i));
+        }
+        cursor.greatestMs = Math.max(cursor.greatestMs, timeMs);
       }
-      cursor.greatestMs = Math.max(cursor.greatestMs, timeMs);
+      if (behind.size() >= STRAGGLERS_AT_A_TIME || i == read.part().messages().size() - 1) {
+        addUnlessSaved(read.part().partition(), behind, offsets);
+        behind.clear();
+        offsets.clear();
+      }
     }
-    behind.values().removeIf(live.repeatsAmong(List.copyOf(behind.values())));
-    behind.forEach(
-        (offset, it) -> stragglers.add(read.part().partition(), offset, it.timeMs(), it.id()));
+  }
+
+  private void addUnlessSaved(int partition, List<SourceRecord> behind, List<Long> offsets) {
+    var isSaved = live.repeatsAmong(behind);
+    for (int i = 0; i < behind.size(); i++) {
+      SourceRecord record = behind.get(i);
+      if (!isSaved.test(record)) {
+        stragglers.add(partition, offsets.get(i), record.timeMs(), record.id());
+      }
+    }
   }
 
   /** Other messages may now have the offsets that were looked through. */

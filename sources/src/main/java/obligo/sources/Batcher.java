@@ -355,6 +355,9 @@ public final class Batcher {
     }
     for (EpochPart part : parts) {
       part.passedOver().forEach(type -> passedOverTypes.note(type, part.epoch()));
+      if (context.source().shape().isMapped()) {
+        passedOverTypes.noteAnyUndeclared(part.epoch());
+      }
       if (part.epoch() >= nextEpoch) {
         open.add(part, fresh);
       }

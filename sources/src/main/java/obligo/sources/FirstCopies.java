@@ -31,13 +31,14 @@ final class FirstCopies {
   private void add(TopicRecords read) {
     long reachedMs = 0;
     for (int i = 0; i < read.records().size(); i++) {
-      SourceRecord record = read.records().get(i);
-      reachedMs = Math.max(reachedMs, record.timeMs());
-      if (record.id() != null) {
-        firsts.merge(
-            record.id(),
-            new Copy(read.part().partition(), read.offsetAfter(i), record.timeMs(), reachedMs),
-            (first, other) -> other.reachedMs < first.reachedMs ? other : first);
+      reachedMs = Math.max(reachedMs, read.records().get(i).timeMs());
+      for (SourceRecord record : read.given().get(i)) {
+        if (record.id() != null) {
+          firsts.merge(
+              record.id(),
+              new Copy(read.part().partition(), read.offsetAfter(i), record.timeMs(), reachedMs),
+              (first, other) -> other.reachedMs < first.reachedMs ? other : first);
+        }
       }
     }
   }

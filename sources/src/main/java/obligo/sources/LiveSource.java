@@ -398,7 +398,7 @@ public final class LiveSource {
    */
   public List<Batch> due(long takenUntilMs, long nowMs) {
     advanceTo(nowMs);
-    batcher.noteDeclaredTypes(state.counts.passedOver() > 0);
+    batcher.noteDeclaredTypes(state.counts.passedOver() > 0 || state.source.shape().isMapped());
     return state.offsets.bookmarks.addTo(sealer.due(takenUntilMs, nowMs));
   }
 

@@ -18,7 +18,7 @@ public final class MessageTimes {
 
   public MessageTimes(JsonPointer pointer, Source.Shape shape) {
     this.pointer = pointer;
-    timestamps = new Timestamps(shape.unit());
+    timestamps = new Timestamps(shape.unit(), shape.zone());
   }
 
   /** Whether it holds a time that can be read, and that is not before the given one. */
@@ -29,7 +29,7 @@ public final class MessageTimes {
     var filter = new JsonPointerBasedFilter(pointer);
     try (JsonParser parser =
         new FilteringParserDelegate(
-            JsonLines.parser(value), filter, Inclusion.ONLY_INCLUDE_ALL, false)) {
+            JsonLines.parser(Gzip.plainValue(value)), filter, Inclusion.ONLY_INCLUDE_ALL, false)) {
       JsonToken token = parser.nextToken();
       return token != null
           && token.isScalarValue()

@@ -24,6 +24,11 @@ final class PassedOverTypes {
     ofDeclared.putIfAbsent(type.hashCode(), lastEpochOf(type, lastEpochs));
   }
 
+  /** Any record might have given an event of a new type, had "events" had an entry for it. */
+  void noteAnyUndeclared(long epoch) {
+    note(OTHERS, epoch);
+  }
+
   void note(int type, long epoch) {
     ofDeclared.computeIfPresent(type, (_, last) -> Math.max(epoch, last));
     lastEpochs.putLast(type, Math.max(epoch, lastEpochOf(type, lastEpochs)));

@@ -15,9 +15,10 @@ import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,6 +26,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import obligo.formats.EventJson;
 import obligo.formats.Json;
 import obligo.model.BadInput;
 import obligo.model.Field;
@@ -52,6 +54,7 @@ public final class RecordCsv implements RecordReader {
       Pattern.compile("[0-9](\\.[0-9]{1,20})?[eE]\\+[0-9]{1,2}");
 
   private final RecordMaker maker;
+  private final RecordMapper mapper;
   private final char separator;
   private final CloseableIterator<CsvRecord> rows;
   private final Map<String, Integer> columns = new HashMap<>();
@@ -59,6 +62,7 @@ public final class RecordCsv implements RecordReader {
   private List<String> header = List.of();
   private List<String> row = List.of();
   private long line = 1;
+  private Iterator<SourceRecord> rest = Collections.emptyIterator();
 
   /** Whether a space follows each separator, as the first row shows. */
   private boolean isSpaced;
@@ -68,6 +72,7 @@ public final class RecordCsv implements RecordReader {
         new SequenceInputStream(utf8, new ByteArrayInputStream(("\r\n" + END).getBytes(UTF_8)));
     this.separator = separator;
     this.maker = maker;
+    mapper = new RecordMapper(maker);
     rows =
         CsvReader.builder()
             .fieldSeparator(separator)
@@ -84,7 +89,10 @@ public final class RecordCsv implements RecordReader {
       if (header.isEmpty() && nextRow()) {
         readHeader();
       }
-      return nextRow() ? readRecord() : null;
+      if (!rest.hasNext() && nextRow()) {
+        rest = readRow().iterator();
+      }
+      return rest.hasNext() ? rest.next() : null;
     } catch (UncheckedIOException e) {
       boolean isCoding = e.getCause() instanceof CharacterCodingException;
       throw new BadInput(
@@ -180,36 +188,71 @@ public final class RecordCsv implements RecordReader {
         throw new BadInput("two columns are called " + Json.quote(header.get(column)));
       }
     }
-    Source.Shape shape = maker.shape();
-    List<@Nullable JsonPointer> pointers =
-        new ArrayList<>(Arrays.asList(shape.type(), shape.time()));
-    pointers.addAll(shape.idPointers());
-    pointers.add(shape.node());
-    for (JsonPointer pointer : pointers) {
-      if (pointer != null && columnOf(nameOf(pointer)) < 0) {
-        throw new BadInput(
-            "sources.json points to the column %s, but the first row, which must name the columns, has %s"
-                .formatted(Json.quote(nameOf(pointer)), Json.quote(String.join(", ", header))));
-      }
+    maker.shape().partPointers().forEach(this::requireColumn);
+  }
+
+  private void requireColumn(JsonPointer pointer) {
+    if (columnOf(nameOf(pointer)) < 0) {
+      throw new BadInput(
+          "sources.json points to the column %s, but the first row, which must name the columns, has %s"
+              .formatted(Json.quote(nameOf(pointer)), Json.quote(String.join(", ", header))));
     }
   }
 
-  private SourceRecord readRecord() {
-    if (row.stream().skip(header.size()).anyMatch(cell -> !cell.isBlank())) {
-      throw new BadInput(
-          "it has %d cells, and the first row %d; put quotes round a cell that holds a separator"
-              .formatted(row.size(), header.size()));
-    }
-    Source.Shape shape = maker.shape();
+  private List<SourceRecord> readRow() {
     if (isAnotherHeader()) {
       throw new BadInput(
           "it names other columns than the first row, or in another order; give each export its own file");
     }
+    if (row.stream().skip(header.size()).anyMatch(cell -> !cell.isBlank())) {
+      var shifted =
+          new BadInput(
+              "it has %d cells, and the first row %d; put quotes round a cell that holds a separator"
+                  .formatted(row.size(), header.size()));
+      return List.of(maker.badOrThrow(shifted, where(), null, null, Long.MAX_VALUE));
+    }
+    String time = time();
+    try {
+      if (!maker.shape().isMapped()) {
+        return List.of(readRecord(time));
+      }
+      return isTheHeaderAgain()
+          ? List.of(SourceRecord.nothingAt(SourceRecord.NO_TIME))
+          : mapper.map(new Cells(), Long.MAX_VALUE);
+    } catch (BadInput flaw) {
+      return List.of(
+          maker.badOrThrow(flaw, where(), time, part(maker.shape().node()), Long.MAX_VALUE));
+    }
+  }
+
+  /** The present row. A column that is missing says nothing, so it never passes for empty. */
+  private final class Cells implements RecordValues {
+    @Override
+    public @Nullable Object at(JsonPointer pointer) {
+      requireColumn(pointer);
+      String cell = part(pointer);
+      return cell == null || cell.isEmpty() ? null : cell;
+    }
+
+    @Override
+    public @Nullable Object forField(JsonPointer pointer, Field field) {
+      return EventJson.valueOfText(field, value(nameOf(pointer), field));
+    }
+
+    @Override
+    public List<RecordValues> elements(JsonPointer pointer) {
+      throw new BadInput(
+          "\"each\" points to " + pointer + ", but a table has no lists; export it as JSON");
+    }
+  }
+
+  private SourceRecord readRecord(@Nullable String time) {
+    Source.Shape shape = maker.shape();
     String prefix = shape.fields().matches() ? "" : nameOf(shape.fields()) + ".";
     List<@Nullable String> id = new ArrayList<>();
     shape.idPointers().forEach(pointer -> id.add(part(pointer)));
     return maker.make(
-        new RecordMaker.Parts(part(shape.type()), time(), id, part(shape.node())),
+        new RecordMaker.Parts(part(shape.type()), time, id, part(shape.node())),
         type ->
             maker
                 .events()
@@ -259,7 +302,11 @@ public final class RecordCsv implements RecordReader {
                 .distinct()
                 .count()
             > 1
-        && !row.stream().map(String::strip).toList().equals(header);
+        && !isTheHeaderAgain();
+  }
+
+  private boolean isTheHeaderAgain() {
+    return row.stream().map(String::strip).toList().equals(header);
   }
 
   private @Nullable String part(@Nullable JsonPointer pointer) {

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -33,6 +34,8 @@ import tools.jackson.core.JsonPointer;
  * by threads.
  */
 public final class RecordMaker {
+  private static final int MOST_CHARS_OF_A_FLAW = 400;
+
   /** The texts that a source's pointers found in one record. */
   record Parts(
       @Nullable String type,
@@ -79,7 +82,7 @@ public final class RecordMaker {
     this.source = source;
     this.topology = vocabulary.topology();
     this.events = new EventJson(vocabulary);
-    this.timestamps = new Timestamps(source.shape().unit());
+    this.timestamps = new Timestamps(source.shape().unit(), source.shape().zone());
     this.codec = BatchBytes.stored(first);
     this.hasher = Hashing.xxh3_128(secret);
     for (EventType type : vocabulary.schema().types()) {
@@ -104,6 +107,18 @@ public final class RecordMaker {
 
   Source.Shape shape() {
     return source.shape();
+  }
+
+  Source source() {
+    return source;
+  }
+
+  Topology topology() {
+    return topology;
+  }
+
+  Optional<EventType> typeCalled(String name) {
+    return Optional.ofNullable(declared.get(name)).map(Declared::type);
   }
 
   EventJson events() {
@@ -163,7 +178,7 @@ public final class RecordMaker {
   }
 
   /** If it has a good time, it still shows how far its writer has come. */
-  private SourceRecord passedOver(String type, Parts parts, long nowMs) {
+  SourceRecord passedOver(String type, Parts parts, long nowMs) {
     String spelling = spellings.get(type);
     if (spelling != null) {
       throw new BadInput(
@@ -177,6 +192,24 @@ public final class RecordMaker {
             ? SourceRecord.NO_NODE
             : memberCalled(parts.node);
     return new SourceRecord(timeNs, type, null, null, EarlierIds.NONE, false, false, node);
+  }
+
+  /**
+   * Throws the complaint, unless the source takes bad records for gaps.
+   *
+   * @param where begins what the record says of its flaw
+   * @param node unless this names one of the source's, the record may be of any
+   */
+  SourceRecord badOrThrow(
+      BadInput flaw, String where, @Nullable String time, @Nullable String node, long nowMs) {
+    if (!source.badIsGap()) {
+      throw flaw;
+    }
+    String why = where + flaw.getMessage();
+    return SourceRecord.bad(
+        why.length() > MOST_CHARS_OF_A_FLAW ? why.substring(0, MOST_CHARS_OF_A_FLAW) + "..." : why,
+        timeOrNone(time, nowMs),
+        Math.max(SourceRecord.NO_NODE, node == null ? SourceRecord.NO_NODE : memberCalled(node)));
   }
 
   long timeOrNone(@Nullable String text, long nowMs) {
@@ -214,9 +247,7 @@ public final class RecordMaker {
 
   /** A record that has no time of its own, with that of its message. */
   SourceRecord stamped(SourceRecord record, long timestampMs, long nowMs) {
-    if (shape().time() != null) {
-      return record;
-    } else if (timestampMs <= 0 || timestampMs > Long.MAX_VALUE / Timestamps.NANOS_IN_MS) {
+    if (timestampMs <= 0 || timestampMs > Long.MAX_VALUE / Timestamps.NANOS_IN_MS) {
       throw new BadInput("its timestamp is " + timestampMs + ", which is no time");
     }
     return record.at(requireNotFarAhead(source, timestampMs * Timestamps.NANOS_IN_MS, nowMs));

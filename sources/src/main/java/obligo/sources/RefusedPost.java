@@ -5,7 +5,6 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import obligo.formats.ByteReader;
@@ -27,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class RefusedPost {
-  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
-
   /** What a good record is known by. */
   record Mark(long timeMs, long value) {}
 
@@ -95,7 +92,12 @@ public final class RefusedPost {
   }
 
   void add(SourceRecord record) {
+    if (record.flaw() != null) {
+      addBadLine(record.timeNs());
+      return;
+    }
     endLine();
+    records += record.follows() ? 0 : 1;
     if (record.matters()) {
       var mark = new Mark(record.timeMs(), markOf(record.timeNs(), record.event()));
       Mark newest = marks.isEmpty() || mark.timeMs >= marks.get(1).timeMs ? mark : marks.get(1);
@@ -107,7 +109,6 @@ public final class RefusedPost {
     } else {
       hasPassedOver = true;
     }
-    records++;
   }
 
   /** A line that began as a record. */
@@ -174,25 +175,27 @@ public final class RefusedPost {
 
   /** The marks that a saved post accounts for. */
   static LongStream marksOf(List<SourceRecord> post) {
-    return IntStream.range(0, post.size())
-        .filter(at -> post.get(at).matters())
-        .boxed()
-        .flatMapToLong(
-            at -> {
-              SourceRecord record = post.get(at);
-              return LongStream.of(markOf(record.timeNs(), record.event()), placeOf(record, at));
-            });
+    LongStream.Builder marks = LongStream.builder();
+    int count = 0;
+    for (SourceRecord record : post) {
+      count += record.follows() ? 0 : 1;
+      if (record.matters()) {
+        marks.add(markOf(record.timeNs(), record.event())).add(placeOf(record, count));
+      }
+    }
+    return marks.build();
   }
 
   static long markOf(long timeNs, @Nullable Event event) {
     return ~timeNs + ((long) Objects.hashCode(event) << 32);
   }
 
-  private static long placeOf(SourceRecord record, int index) {
+  /** Records are counted, from 1, and not events: a corrected line may give any number. */
+  private static long placeOf(SourceRecord record, int number) {
     SourceRecord.Id id = record.id();
     return markOf(record.timeNs(), record.event())
         + (id == null ? 0 : id.high())
-        + GOLDEN_RATIO * (index + 1L);
+        + SourceRecord.Id.GOLDEN_RATIO * number;
   }
 
   /** One line, for another process of the same build. */

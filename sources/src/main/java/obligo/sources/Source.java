@@ -1,10 +1,12 @@
 package obligo.sources;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import obligo.formats.Json;
 import obligo.model.BadInput;
 import obligo.model.EpochTimes;
@@ -19,6 +21,7 @@ import tools.jackson.core.JsonPointer;
  * @param times the deployment's one timetable, which all its sources share
  * @param statesBeginOff whether every state is off when the first epoch begins
  * @param isExact whether its writers number their posts, and state their own watermarks
+ * @param badIsGap whether a bad record leaves a gap, instead of being refused
  * @param kafka null if its records are posted
  */
 public record Source(
@@ -29,6 +32,7 @@ public record Source(
     EpochTimes times,
     boolean statesBeginOff,
     boolean isExact,
+    boolean badIsGap,
     @Nullable Kafka kafka) {
   /** What a writer may be called. */
   public static final Pattern WRITER = Pattern.compile("[A-Za-z0-9_.-]{1,253}");
@@ -53,16 +57,36 @@ public record Source(
    *
    * @param time null if an event happens when it arrives, or at Kafka's timestamp
    * @param unit of Unix time, or null for ISO 8601
+   * @param zone of the times that name none, or null if those are refused
    * @param restatingType the type of the records that restate the states
+   * @param events empty if each record names its own type
    */
   public record Shape(
       JsonPointer type,
       JsonPointer fields,
       @Nullable JsonPointer time,
       @Nullable TimeUnit unit,
+      @Nullable ZoneId zone,
       @Nullable Identity id,
       @Nullable JsonPointer node,
-      @Nullable String restatingType) {
+      @Nullable String restatingType,
+      List<EventMapping> events) {
+    /** Whether its events are made by {@link #events}, so that {@link #type} means nothing. */
+    public boolean isMapped() {
+      return !events.isEmpty();
+    }
+
+    /** The pointers to what every record with an event must have. */
+    List<JsonPointer> partPointers() {
+      return Stream.of(
+              Stream.of(type).filter(_ -> !isMapped()),
+              Stream.ofNullable(time),
+              idPointers().stream(),
+              Stream.ofNullable(node))
+          .flatMap(it -> it)
+          .toList();
+    }
+
     /** The pointers to the parts of a record's id, if it has one. */
     List<JsonPointer> idPointers() {
       return id == null ? List.of() : id.pointers;
@@ -119,6 +143,7 @@ public record Source(
         times,
         statesBeginOff,
         isExact,
+        badIsGap,
         kafka);
   }
 

@@ -1,5 +1,7 @@
 package obligo.sources;
 
+import java.time.DateTimeException;
+import java.time.ZoneId;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +24,9 @@ record SourceJson(Json source, RuleSet rules) {
           "type",
           "fields",
           "time",
+          "events",
           "unit",
+          "zone",
           "id",
           "node",
           "lateness",
@@ -69,6 +73,7 @@ record SourceJson(Json source, RuleSet rules) {
         Sources.timesOf(rules),
         states.equals(Optional.of("off")),
         isExact(),
+        false,
         isKafka() ? kafka(nodes.size()) : null);
   }
 
@@ -154,18 +159,47 @@ record SourceJson(Json source, RuleSet rules) {
       List.of("unit", "max_lateness", "max_ahead")
           .forEach(name -> refuse(name, "means nothing when the time is \"arrival\""));
     }
-    return new Source.Shape(
-        optionalPointer("type").orElse(JsonPointer.compile("/type")),
+    if (isByArrival || isByRecord || source.find("unit").isPresent()) {
+      refuse("zone", "means nothing unless the records have times in ISO 8601");
+    }
+    JsonPointer fields =
         source
             .find("fields")
             .filter(it -> !it.text().isEmpty())
             .map(SourceJson::pointer)
-            .orElse(JsonPointer.empty()),
+            .orElse(JsonPointer.empty());
+    return new Source.Shape(
+        optionalPointer("type").orElse(JsonPointer.compile("/type")),
+        fields,
         isByArrival || isByRecord ? null : pointer(time),
         source.find("unit").map(SourceJson::unit).orElse(null),
+        source.find("zone").map(SourceJson::zone).orElse(null),
         source.find("id").map(SourceJson::identity).orElse(null),
         optionalPointer("node").orElse(null),
-        restatingType);
+        restatingType,
+        source.find("events").map(it -> events(it, fields, restatingType)).orElse(List.of()));
+  }
+
+  private List<EventMapping> events(
+      Json events, JsonPointer fields, @Nullable String restatingType) {
+    refuse("type", "means nothing beside \"events\", whose entries test a record with \"when\"");
+    if (source.find("id").filter(Json::isText).isPresent()) {
+      throw source
+          .get("id")
+          .bad(
+              "must be a list beside \"events\", such as [\"/uid\"], whose values no other record has");
+    }
+    List<String> topics = isKafka() ? List.of(Topic.read(source).name()) : List.of();
+    return new EventMappingJson(rules.schema(), fields, restatingType, topics).readAll(events);
+  }
+
+  private static ZoneId zone(Json given) {
+    try {
+      return ZoneId.of(given.text());
+    } catch (DateTimeException _) {
+      // Its own words add nothing.
+      throw given.bad("must be a zone such as \"Europe/Berlin\", \"UTC\" or \"+02:00\"");
+    }
   }
 
   private static Source.Identity identity(Json id) {
@@ -264,11 +298,15 @@ record SourceJson(Json source, RuleSet rules) {
   }
 
   private static JsonPointer pointer(Json given) {
-    if (!given.text().startsWith("/")) {
-      throw given.bad(
-          "must be a JSON pointer, such as " + Json.quote("/" + given.text().replace('.', '/')));
+    return pointer(given.text(), given);
+  }
+
+  static JsonPointer pointer(String text, Json where) {
+    if (!text.startsWith("/")) {
+      throw where.bad(
+          "must be a JSON pointer, such as " + Json.quote("/" + text.replace('.', '/')));
     }
-    return JsonPointer.compile(given.text());
+    return JsonPointer.compile(text);
   }
 
   private static TimeUnit unit(Json given) {

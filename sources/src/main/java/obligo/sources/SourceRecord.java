@@ -8,13 +8,16 @@ import obligo.model.Event;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a source has read of one record.
+ * What a source has read of one record, or one of the several events that its mappings make of one.
+ * Those have the same time and node, and are saved together.
  *
  * @param timeNs since 1970, or {@link #NO_TIME}
  * @param event as a journal holds it. Null if its type is not declared, so that it is passed over
  * @param changesState whether it turns a key on or off
  * @param restates whether it first turns every key off
  * @param node the node that it names, {@link #NO_NODE} or {@link #NO_MEMBER}
+ * @param follows whether it is of the same record as the one before it
+ * @param flaw null, or what is wrong with a bad record that leaves a gap
  */
 public record SourceRecord(
     long timeNs,
@@ -24,7 +27,9 @@ public record SourceRecord(
     EarlierIds earlierIds,
     boolean changesState,
     boolean restates,
-    int node) {
+    int node,
+    boolean follows,
+    @Nullable String flaw) {
   public static final long NO_TIME = 0;
   public static final int NO_NODE = -1;
 
@@ -33,6 +38,8 @@ public record SourceRecord(
 
   /** A digest of a record's id and its event, of 96 bits. Equal digests are taken for a repeat. */
   public record Id(long high, int low) {
+    static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
     /** That of a whole post. Its body is part of it, so a key that is used again drops nothing. */
     public static Id ofPost(String key, byte[] body, long secret) {
       return of(Hashing.xxh3_128(secret).hashStream().putString(key).putByteArray(body).get());
@@ -48,6 +55,25 @@ public record SourceRecord(
     }
   }
 
+  /** The first or only one of a good record. */
+  public SourceRecord(
+      long timeNs,
+      String type,
+      @Nullable Event event,
+      @Nullable Id id,
+      EarlierIds earlierIds,
+      boolean changesState,
+      boolean restates,
+      int node) {
+    this(timeNs, type, event, id, earlierIds, changesState, restates, node, false, null);
+  }
+
+  /** A bad record, whose time and node may not be known. */
+  static SourceRecord bad(String flaw, long timeNs, int node) {
+    return new SourceRecord(
+        timeNs, "", null, null, EarlierIds.NONE, false, false, node, false, flaw);
+  }
+
   /** One that is passed over, whatever is declared later. */
   static SourceRecord nothingAt(long timeNs) {
     return new SourceRecord(timeNs, "", null, null, EarlierIds.NONE, false, false, NO_NODE);
@@ -56,6 +82,21 @@ public record SourceRecord(
   /** One that serves only to ask whether that id has been saved. */
   static SourceRecord onlyWith(Id id) {
     return new SourceRecord(NO_TIME, "", null, id, EarlierIds.NONE, false, false, NO_NODE);
+  }
+
+  /**
+   * The same, as one of a record's events. Its id depends only on how many of its type came before
+   * it, so an entry that is added for another type leaves it as it was.
+   */
+  SourceRecord amongOthers(int ofItsTypeBefore, boolean followsAny) {
+    Id own = id == null ? null : new Id(id.high + Id.GOLDEN_RATIO * ofItsTypeBefore, id.low);
+    return new SourceRecord(
+        timeNs, type, event, own, earlierIds, changesState, restates, node, followsAny, flaw);
+  }
+
+  /** Whether it is a bad record that could belong to several epochs. */
+  public boolean isBadAndUntimed() {
+    return flaw != null && timeNs == NO_TIME;
   }
 
   /** It is a repeat if any of these has been saved. */
@@ -81,7 +122,7 @@ public record SourceRecord(
   SourceRecord restatedAt(long timeMs) {
     Id again = id == null ? null : new Id(id.high ^ timeMs, id.low);
     return new SourceRecord(
-        timeNs, type, event, again, EarlierIds.NONE, changesState, restates, node);
+        timeNs, type, event, again, EarlierIds.NONE, changesState, restates, node, follows, flaw);
   }
 
   public long timeMs() {
@@ -90,10 +131,11 @@ public record SourceRecord(
 
   /** Whether it makes any difference to its epoch. */
   boolean matters() {
-    return event != null || restates;
+    return event != null || restates || (flaw != null && timeNs != NO_TIME);
   }
 
   SourceRecord at(long otherTimeNs) {
-    return new SourceRecord(otherTimeNs, type, event, id, earlierIds, changesState, restates, node);
+    return new SourceRecord(
+        otherTimeNs, type, event, id, earlierIds, changesState, restates, node, follows, flaw);
   }
 }

@@ -2,11 +2,17 @@ package obligo.sources;
 
 import java.math.BigDecimal;
 import java.time.DateTimeException;
+import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
@@ -37,9 +43,11 @@ final class Timestamps {
           .parseCaseInsensitive()
           .appendOptional(EXTENDED)
           .appendOptional(BASIC)
+          .optionalStart()
           .appendPattern("[ ]")
           .parseLenient()
           .appendOffset("+HH", "Z")
+          .optionalEnd()
           .toFormatter(Locale.ROOT)
           .withResolverStyle(ResolverStyle.STRICT);
 
@@ -53,13 +61,20 @@ final class Timestamps {
   private record Second(String head, String zone, long ns) {}
 
   private final @Nullable TimeUnit unit;
+  private final @Nullable ZoneId localZone;
 
   /** Threads may race for it, since any that they find there is right. */
   private @Nullable Second last;
 
   /** For Unix time in a unit, or ISO 8601 if there is none. Threads may share an instance. */
   Timestamps(@Nullable TimeUnit unit) {
+    this(unit, null);
+  }
+
+  /** The same, with a zone for the times that name none. */
+  Timestamps(@Nullable TimeUnit unit, @Nullable ZoneId localZone) {
     this.unit = unit;
+    this.localZone = localZone;
   }
 
   /** A complaint lacks its subject, which the caller knows. */
@@ -109,19 +124,40 @@ final class Timestamps {
     return at < text.length() && text.charAt(at) >= '0' && text.charAt(at) <= '9';
   }
 
-  private static long anyIso(String text) {
+  private long anyIso(String text) {
     try {
-      OffsetDateTime time = OffsetDateTime.parse(text.replace(',', '.'), ISO_8601);
+      TemporalAccessor parsed = ISO_8601.parse(text.replace(',', '.'));
+      LocalDateTime local = LocalDateTime.from(parsed);
+      ZoneOffset stated = parsed.query(TemporalQueries.offset());
+      OffsetDateTime time = local.atOffset(stated != null ? stated : offsetAt(local, text));
       return Math.addExact(Math.multiplyExact(time.toEpochSecond(), 1_000_000_000), time.getNano());
     } catch (DateTimeException e) {
       throw new BadInput(
-          "must be ISO 8601 with a zone, such as 2030-01-31T14:00:00Z, but is "
-              + Json.quote(text)
+          notIso(text)
               + (NUMBER.matcher(text).matches()
                   ? "; for Unix time, give the source a \"unit\""
                   : ""),
           e);
     }
+  }
+
+  private String notIso(String text) {
+    return "must be ISO 8601%s, such as 2030-01-31T14:00:00Z, but is %s"
+        .formatted(localZone == null ? " with a zone" : "", Json.quote(text));
+  }
+
+  private ZoneOffset offsetAt(LocalDateTime local, String text) {
+    if (localZone == null) {
+      throw new BadInput(notIso(text) + "; for records that name none, give the source a \"zone\"");
+    }
+    List<ZoneOffset> offsets = localZone.getRules().getValidOffsets(local);
+    if (offsets.size() != 1) {
+      throw new BadInput(
+          "is %s, which %s in %s, since its clocks are changed then"
+              .formatted(
+                  Json.quote(text), offsets.isEmpty() ? "never comes" : "comes twice", localZone));
+    }
+    return offsets.getFirst();
   }
 
   private static long unix(String text, TimeUnit unit) {

@@ -6,6 +6,7 @@ import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.model.BadInput;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,6 +145,10 @@ public record TopicPost(
         keptFromMs,
         ends,
         parts);
+  }
+
+  static BadInput tooLarge() {
+    return new BadInput("a message may have at most %d MiB".formatted(MOST_BYTES_OF_A_VALUE >> 20));
   }
 
   /** One that only asks for the position. */

@@ -10,54 +10,65 @@ import obligo.model.BadInput;
 /**
  * The records of a part's messages, as far as they can be read.
  *
- * @param records one for each of the first messages
+ * @param records one for each of the first messages, which has the time of all that it gives
+ * @param given all that each of those messages gives
  * @param flaw what is wrong with the message after those, if there is one
  * @param namesAnUnknownNode whether that is the flaw, which it may be only here
  */
 public record TopicRecords(
     TopicPost.Part part,
     List<SourceRecord> records,
+    List<List<SourceRecord>> given,
     Optional<String> flaw,
     boolean namesAnUnknownNode,
     RecordJson json,
     long readMs) {
+  /** Once small messages have given events of so many times their size, the rest must wait. */
+  private static final long MOST_GROWTH = 32;
+
   /** {@code memory} is told of the heap that they take, and may throw. */
   public static TopicRecords read(
       TopicPost.Part part, RecordJson json, long nowMs, LongConsumer memory) {
-    List<SourceRecord> records = new ArrayList<>(part.messages().size());
+    List<List<SourceRecord>> given = new ArrayList<>(part.messages().size());
+    long mostBytes = MOST_GROWTH * part.messages().stream().mapToLong(TopicRecords::sizeOf).sum();
     long bytes = 0;
     Optional<String> flaw = Optional.empty();
     boolean namesAnUnknownNode = false;
     try {
-      for (TopicPost.Message message : part.messages()) {
-        records.add(recordOf(message, json, nowMs));
-        bytes += RecordJson.heapOf(records.getLast());
+      for (int i = 0; i < part.messages().size() && (i < 2 || bytes < mostBytes); i++) {
+        given.add(json.read(part.messages().get(i), nowMs));
+        for (SourceRecord record : given.getLast()) {
+          bytes += RecordJson.heapOf(record);
+        }
       }
     } catch (BadInput e) {
       flaw = Optional.of(String.valueOf(e.getMessage()));
       namesAnUnknownNode = e instanceof NotDeclared;
     }
     memory.accept(bytes);
-    return new TopicRecords(part, records, flaw, namesAnUnknownNode, json, nowMs);
+    List<SourceRecord> records = given.stream().map(List::getFirst).toList();
+    return new TopicRecords(part, records, given, flaw, namesAnUnknownNode, json, nowMs);
   }
 
-  private static SourceRecord recordOf(TopicPost.Message message, RecordJson json, long nowMs) {
-    if (message.isTooLarge()) {
-      throw new BadInput(
-          "a message may have at most %d MiB".formatted(TopicPost.MOST_BYTES_OF_A_VALUE >> 20));
-    }
-    return json.read(message, nowMs);
+  private static long sizeOf(TopicPost.Message message) {
+    byte[] value = message.value();
+    return 64L + (value == null ? 0 : value.length);
   }
 
-  /** That of any message, also beyond a flaw. A message with a flaw has no event and no time. */
-  SourceRecord recordOrNothing(int index) {
+  /** Whether good messages follow its records, for which there was no room. */
+  boolean isCutShort() {
+    return flaw.isEmpty() && records.size() < part.messages().size();
+  }
+
+  /** What any message gives, also beyond a flaw. One with a flaw has no event and no time. */
+  List<SourceRecord> givenOrNothing(int index) {
     try {
-      return index < records.size()
-          ? records.get(index)
-          : recordOf(part.messages().get(index), json, readMs);
+      return index < given.size()
+          ? given.get(index)
+          : json.read(part.messages().get(index), readMs);
     } catch (BadInput _) {
       // Its partition will halt there, and say why.
-      return SourceRecord.nothingAt(SourceRecord.NO_TIME);
+      return List.of(SourceRecord.nothingAt(SourceRecord.NO_TIME));
     }
   }
 

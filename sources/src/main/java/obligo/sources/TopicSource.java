@@ -419,7 +419,7 @@ public final class TopicSource {
               read.records(),
               greatestMs(part.partition()),
               second.believedUntilMs(),
-              hasMore,
+              hasMore || read.isCutShort(),
               context.source(),
               nowMs);
     }
@@ -429,8 +429,8 @@ public final class TopicSource {
       if (offsets.of(part.partition()).offset() != offset) {
         return false;
       }
-      List<SourceRecord> records = takeable(copies);
-      int end = taken + records.size();
+      List<SourceRecord> records = new ArrayList<>();
+      int end = addTakeable(copies, records);
       if (hasBegun && end == taken) {
         return false;
       }
@@ -442,29 +442,35 @@ public final class TopicSource {
       return true;
     }
 
-    /** The next records, up to one that must wait. */
-    private List<SourceRecord> takeable(FirstCopies copies) {
-      List<SourceRecord> records = new ArrayList<>();
+    /** Adds what the next messages give, up to one that must wait, and returns its index. */
+    private int addTakeable(FirstCopies copies, List<SourceRecord> records) {
       long horizonMs = horizonMs();
       long unsavedMs = 0;
       for (int i = taken; i < credible.known(); i++) {
-        SourceRecord record = forThisNode(read.records().get(i));
         TopicPost.Message message = part.messages().get(i);
-        var sorted = second.sort(record, message, part.partition(), unsavedMs);
-        boolean isAhead =
-            credible.of(i) > horizonMs || copies.mustWait(record, credible.of(i), part.partition());
-        if (sorted.isEmpty() || (isAhead && !second.awaits(message, part.partition()))) {
-          break;
+        int first = records.size();
+        for (SourceRecord given : read.given().get(i)) {
+          SourceRecord record = forThisNode(given);
+          var sorted = second.sort(record, message, part.partition(), unsavedMs);
+          boolean isAhead =
+              credible.of(i) > horizonMs
+                  || copies.mustWait(record, credible.of(i), part.partition());
+          if (sorted.isEmpty() || (isAhead && !second.awaits(message, part.partition()))) {
+            records.subList(first, records.size()).clear();
+            return i;
+          }
+          records.add(sorted.get());
         }
-        offsets.bookmarks.noteTaken(
-            part.partition(),
-            sorted.get(),
-            second.reachedMs(message, writer),
-            context.source().timing().latenessMs());
-        records.add(sorted.get());
+        for (SourceRecord record : records.subList(first, records.size())) {
+          offsets.bookmarks.noteTaken(
+              part.partition(),
+              record,
+              second.reachedMs(message, writer),
+              context.source().timing().latenessMs());
+        }
         unsavedMs = Math.max(unsavedMs, credible.of(i));
       }
-      return records;
+      return credible.known();
     }
 
     private void save(List<SourceRecord> records, int end, long nowMs) {
@@ -570,7 +576,7 @@ public final class TopicSource {
     }
 
     private void noteWhatIsLeft() {
-      boolean isAtTheEnd = taken == read.records().size();
+      boolean isAtTheEnd = taken == read.records().size() && !read.isCutShort();
       if (isAtTheEnd && read.flaw().isPresent()) {
         ReadMessages ifSkipped = readBefore(false).and(List.of(part.messages().get(taken)));
         flaws.put(part.partition(), new Flaw(read.flaw().get(), ifSkipped));

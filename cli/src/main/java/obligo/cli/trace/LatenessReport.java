@@ -19,6 +19,7 @@ final class LatenessReport {
   private final Source source;
   private final List<RecordFile> files;
   private final Set<String> undeclared = new LinkedHashSet<>();
+  private final Set<String> neverGiven = new LinkedHashSet<>();
   private RecordCounts counts = RecordCounts.NONE;
   private long leftOut;
   private long outOfOrder;
@@ -28,15 +29,20 @@ final class LatenessReport {
   LatenessReport(Source source, List<RecordFile> files) {
     this.source = source;
     this.files = files;
+    source.shape().events().forEach(entry -> neverGiven.add(entry.type()));
   }
 
   void add(RecordCounts more) {
     counts = counts.plus(more);
   }
 
-  /** A misspelt type would make its events count as absent, so the report names some. */
+  /**
+   * A misspelt type or condition would make its events count as absent, so the report names some.
+   */
   void read(SourceRecord record) {
-    if (record.event() == null && !record.restates() && undeclared.size() < MOST_TYPES) {
+    if (source.shape().isMapped()) {
+      neverGiven.remove(record.type());
+    } else if (record.event() == null && !record.restates() && undeclared.size() < MOST_TYPES) {
       undeclared.add(record.type());
     }
   }
@@ -71,6 +77,11 @@ final class LatenessReport {
               .formatted(
                   undeclared.stream().map(Json::quote).collect(Collectors.joining(", ")),
                   undeclared.size() == MOST_TYPES ? ", and perhaps more" : "");
+    }
+    if (!neverGiven.isEmpty()) {
+      summary +=
+          "  no record gave these events, so check their \"when\" and \"each\": %s%n"
+              .formatted(String.join(", ", neverGiven));
     }
     if (outOfOrder == 0) {
       return files.isEmpty()

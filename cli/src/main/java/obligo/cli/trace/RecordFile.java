@@ -118,7 +118,7 @@ record RecordFile(
           path
               + " would not be read; end its name with .jsonl, .csv or .tsv, and .gz if it is packed, or move it away");
     } else if (name.group(2).toLowerCase(Locale.ROOT).contains("json")) {
-      return new RecordJson(maker).open(FolderListing.open(path), FolderListing.open(path));
+      return new RecordJson(maker).open(() -> FolderListing.open(path));
     }
     return new RecordCsv(maker, FolderListing.open(path), separatorOf(path));
   }

@@ -97,6 +97,32 @@ class TraceTest {
   }
 
   @Test
+  void aMappingReadsTablesAndJsonAlikeAndSaysWhatNeverFitted() throws IOException {
+    write(
+        "sources.json",
+        """
+        {'sources': [{'from': 'http', 'at': 'all', 'time': '/at', 'zone': 'Asia/Tokyo', 'id': ['/id'], 'lateness': '2s', 'writers': 'any',
+          'events': [{'type': 'sale', 'when': {'/kind': 'basket'}, 'each': '/items', 'fields': {'n': '.'}},
+                     {'type': 'paid', 'when': {'/kind': 'payment', '/ok': true}, 'fields': {'n': '/of/item'}}]}]}
+        """);
+    String basket =
+        "{'kind': 'basket', 'id': 1, 'at': '2030-01-31 21:00:00', 'items': [1, '2', 1]}\n";
+    write("trace/till.jsonl", basket + basket + "{'at': '2030-01-31T12:00:05Z'}");
+    String header = "kind,ok,id,of.item,at\n";
+    write(
+        "trace/bank.csv",
+        header
+            + "payment,TRUE,1,1,2030-01-31 21:00:00.5\n"
+            + header
+            + "payment,FALSE,2,2,2030-01-31 21:00:00.6\n");
+
+    assertThat(backtest()).containsExactlyInAnyOrder("0.0 met", "0.1 broken", "0.2 met");
+    assertThat(report).contains("3 repeated, 1 passed over", "\"when\" and \"each\": paid");
+    write("trace/bank.csv", "kind,id,of.item,at\npayment,1,1,2030-01-31 21:00:00.5\n");
+    assertThatThrownBy(this::backtest).hasMessageContaining("points to the column \"ok\"");
+  }
+
+  @Test
   void oneFileServesAGroup() throws IOException {
     write(
         "sources.json",

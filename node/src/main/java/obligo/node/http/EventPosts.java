@@ -19,6 +19,7 @@ import obligo.node.host.NodeSource;
 import obligo.node.report.ReportJson;
 import obligo.node.security.Grant;
 import obligo.node.security.Tokens;
+import obligo.sources.Gzip;
 import obligo.sources.LiveSource;
 import obligo.sources.RecordCounts;
 import obligo.sources.RecordJson;
@@ -41,6 +42,10 @@ final class EventPosts {
   /** How long the start of a refused post is waited for. */
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
+  /** So much is unpacked of a refused post for which no memory is reserved. */
+  private static final int UNPACKED_START_BYTES = 64 << 10;
+
+  private static final Pattern CODINGS = Pattern.compile("(?i)identity|(x-)?gzip");
   private static final Pattern TARGET = Pattern.compile(PATH + "(\\?.*)?");
   private static final String TOO_LARGE =
       "a request holds at most "
@@ -216,8 +221,9 @@ final class EventPosts {
       try {
         var query = PostQuery.of(request, source.source());
         sender = query.sender();
-        List<SourceRecord> records = read(request, node);
-        SourceRecord.Id key = key(request, source.source(), records).orElse(null);
+        byte[] body = plainBody(request);
+        List<SourceRecord> records = read(request, body, node);
+        SourceRecord.Id key = key(request, body, source.source(), records).orElse(null);
         LiveSource.Post post = query.post(records, key, arrival.arrivedMs(), host.clock().nowMs());
         answer = arrival.save(post, Tokens.fingerprint(request.token()));
       } catch (IOException | RuntimeException refusal) {
@@ -279,9 +285,8 @@ final class EventPosts {
     }
   }
 
-  private Optional<SourceRecord.Id> key(Request request, Source source, List<SourceRecord> records)
-      throws IOException {
-    byte[] body = request.body(Ingest.MAX_BODY_BYTES, TOO_LARGE);
+  private Optional<SourceRecord.Id> key(
+      Request request, byte[] body, Source source, List<SourceRecord> records) {
     Optional<String> key =
         source.isExact()
             ? Optional.of("")
@@ -296,7 +301,7 @@ final class EventPosts {
         status == 413 || status == 429 || !goesByTimes(node)
             ? Optional.empty()
             : bodyIfThereIsRoom(request);
-    return body.map(it -> formats.salvage(node, it))
+    return body.map(it -> salvage(node, new RequestBody.Start(it, true)))
         .orElseGet(() -> salvageStart(request.rawBody(), node));
   }
 
@@ -304,7 +309,15 @@ final class EventPosts {
     if (!goesByTimes(node)) {
       return RefusedPost.unread();
     }
-    RequestBody.Start start = body.start(PATIENCE);
+    return salvage(node, body.start(PATIENCE));
+  }
+
+  private RefusedPost salvage(int node, RequestBody.Start sent) {
+    RequestBody.Start start = sent;
+    if (Gzip.isPacked(sent.bytes())) {
+      Gzip unpacked = Gzip.unpack(sent.bytes(), UNPACKED_START_BYTES, _ -> {});
+      start = new RequestBody.Start(unpacked.bytes(), sent.isWhole() && unpacked.isWhole());
+    }
     RefusedPost post = formats.salvage(node, start.bytes());
     if (!start.isWhole()) {
       post.wasCutShort();
@@ -319,20 +332,34 @@ final class EventPosts {
 
   private static Optional<byte[]> bodyIfThereIsRoom(Request request) {
     try {
-      byte[] body = request.body(Ingest.MAX_BODY_BYTES, TOO_LARGE);
+      byte[] body = plainBody(request);
       request.memory().reserve(RecordJson.heapOfParsers(body));
       return Optional.of(body);
-    } catch (IOException | Problem _) {
+    } catch (IOException | Problem | BadInput _) {
       // Its start will do, and its writer is told of the first refusal.
       return Optional.empty();
     }
   }
 
-  private List<SourceRecord> read(Request request, int node) throws IOException {
-    if (!request.header("Content-Encoding").orElse("identity").equalsIgnoreCase("identity")) {
-      throw Problem.badRequest("compressed bodies are not taken");
+  /** A packed body is known by its first bytes, so a forwarded one needs no header. */
+  private static byte[] plainBody(Request request) throws IOException {
+    String coding = request.header("Content-Encoding").orElse("identity");
+    if (!CODINGS.matcher(coding).matches()) {
+      throw Problem.badRequest(
+          "a body may be compressed only with gzip, and not " + Json.quote(coding));
     }
     byte[] body = request.body(Ingest.MAX_BODY_BYTES, TOO_LARGE);
+    if (!Gzip.isPacked(body)) {
+      return body;
+    }
+    Gzip unpacked = Gzip.unpack(body, Ingest.MAX_BODY_BYTES, request.memory()::reserve);
+    if (unpacked.isTooLarge()) {
+      throw Problem.tooLarge("once it is unpacked, " + TOO_LARGE);
+    }
+    return unpacked.requireSound();
+  }
+
+  private List<SourceRecord> read(Request request, byte[] body, int node) {
     return formats.read(
         request,
         node,

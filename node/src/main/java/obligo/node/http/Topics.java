@@ -55,7 +55,7 @@ record Topics(Host host, Leaders leaders, RecordFormats formats) {
                     .anyMatch(
                         it ->
                             it.namesAnUnknownNode()
-                                || RecordFormats.anyIsPassedOver(it.records())));
+                                || it.given().stream().anyMatch(RecordFormats::anyIsPassedOver)));
     answer(request, source.feed(post, parts));
   }
 

@@ -1,0 +1,76 @@
+package obligo.sources;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonPointer;
+
+/**
+ * One entry of a source's "events": which records give an event of a type, and where its fields
+ * are.
+ *
+ * @param topic null if it fits the records of any
+ * @param when all of these must hold
+ * @param each null, or the list whose every element gives an event
+ * @param fields a declared field that is not here is at its own name in the element
+ */
+public record EventMapping(
+    String type,
+    @Nullable String topic,
+    List<Condition> when,
+    @Nullable JsonPointer each,
+    Map<String, Place> fields) {
+  /**
+   * Where a value is.
+   *
+   * @param isInElement whether the pointer starts at an element of {@code each}, or else at the
+   *     record
+   */
+  public record Place(boolean isInElement, JsonPointer pointer) {}
+
+  /**
+   * What the value at a place must be.
+   *
+   * @param anyOf each a {@code String}, a {@code BigDecimal} or a {@code Boolean}
+   * @param mayBeAbsent whether it also holds if the value is missing or null
+   */
+  public record Condition(Place place, List<Object> anyOf, boolean mayBeAbsent) {
+    /** A table has only texts, so a value counts by how it is written. */
+    boolean holdsFor(@Nullable Object value) {
+      if (value == null) {
+        return mayBeAbsent;
+      }
+      String text = value instanceof Boolean bool ? bool.toString() : RecordValues.textOf(value);
+      for (Object wanted : anyOf) {
+        if (text != null && isWrittenAs(wanted, text)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private static boolean isWrittenAs(Object wanted, String text) {
+      return switch (wanted) {
+        case BigDecimal number ->
+            Timestamps.isNumber(text.startsWith("-") ? text.substring(1) : text)
+                && number.compareTo(new BigDecimal(text)) == 0;
+        case Boolean bool -> text.equalsIgnoreCase(bool.toString());
+        default -> text.equals(wanted);
+      };
+    }
+  }
+
+  /** Where a field is, given the source's "fields". */
+  Place placeOf(String field, JsonPointer ofTheSource) {
+    Place given = fields.get(field);
+    return given != null
+        ? given
+        : relative(JsonPointer.compile("/" + field.replace('.', '/')), each != null, ofTheSource);
+  }
+
+  /** Without {@code each}, a relative pointer starts at the source's "fields". */
+  static Place relative(JsonPointer rest, boolean hasEach, JsonPointer ofTheSource) {
+    return new Place(hasEach, hasEach ? rest : ofTheSource.append(rest));
+  }
+}

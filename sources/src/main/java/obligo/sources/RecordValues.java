@@ -1,0 +1,32 @@
+package obligo.sources;
+
+import java.util.List;
+import obligo.formats.EventBuilder;
+import obligo.model.Field;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonPointer;
+
+/**
+ * What pointers find in one record, or in an element of one of its lists, whatever form it came in.
+ * Complaints are {@link obligo.model.BadInput}.
+ */
+interface RecordValues {
+  /** Null if there is none, or it is null. */
+  @Nullable Object at(JsonPointer pointer);
+
+  /** The same, in the form in which {@link EventBuilder#set} takes it for that field. */
+  @Nullable Object forField(JsonPointer pointer, Field field);
+
+  /** Empty if the list is missing or null. */
+  List<RecordValues> elements(JsonPointer pointer);
+
+  /** That of a string or a number. Otherwise null. */
+  static @Nullable String textOf(@Nullable Object value) {
+    return switch (value) {
+      case String text -> text;
+      case Number number -> number.toString();
+      case EventBuilder.Digits digits -> digits.text();
+      case null, default -> null;
+    };
+  }
+}
