@@ -37,7 +37,6 @@ Two wrong guesses showed there.
 - Any event of a rule with steps, of a rule that orders two matches, or of a rule of `on epoch` or `on start`. Nor one that changes a state that the rule reads.
 - One that is saved inside the window of a sum, or of an atom whose fields are read. Settlers merge such reports.
 - One that is saved inside the window of a stored instance which asked only for any match, as a long `eventually` does.
-- One that is counted, if the instance reads a gap between its two epochs. It may have been [read twice](bugs/read-again-counts-twice.md).
 - Any event of an instance that has been folded, has over 16,384 facts, or would need over 1,024 moves.
 
 `explain` still counts a late event where it is saved. If that contradicts the log, it shows the logged verdict and the late events, and no steps.

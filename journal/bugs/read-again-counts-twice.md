@@ -1,19 +1,37 @@
-# read-again-counts-twice: after a lost site, one message can count twice for another node's instance
+# read-again-counts-twice: after a lost site, one message could count twice for another node's instance
 
-**Open.** Found by a model that did not write the sources, by reading, and shown in virtual time. The loss of the site itself was not run.
+Found by a model that did not write the sources, by reading, and shown in virtual time.
 
-**How it shows.** `count[0,100](capture(id == x.id) at b) <= 1` is `broken`, with "capture at +30, +74", though there was one capture. The right verdict is `undecided`.
+**How it showed.** `count[0,100](capture(id == x.id) at b) <= 1` was `broken`, with "capture at +30, +74", though there was one capture. The right verdict is `undecided`.
 
-**Cause.** A node answers its peers as soon as it has sealed an epoch, and the verdict log hears of that epoch [a little later](a-surviving-copy-stranded-its-unsealed-events.md#events-that-it-had-sealed). If all copies of its journal are lost in between, its topic is read again from the first epoch that the log lacks, and those messages are saved as late. An instance at another node keeps the match that it had heard, and counts the late one too. So it takes a rule that counts, a window that is still open when the site returns, and a message from the last moments before the loss, or from a time in which its node was cut off from the log. A post that was sealed, and whose writer sends it again after the loss, should do the same.
+**Cause.** A node answers its peers as soon as it has sealed an epoch, and the verdict log hears of that epoch [a little later](a-surviving-copy-stranded-its-unsealed-events.md#events-that-it-had-sealed). If all copies of its journal are lost in between, its topic is read again from the first epoch that the log lacks, and those messages are saved as late. An instance at another node kept the match that it had heard, and counted the late one too. So did a post that its writer sent again after a loss or a restore, since its ids were gone.
 
-**What is fixed.** [Moving late matches](../moving-late-matches.md) had spread this to windows that ended before the return, since it put the second match beside the first. It now moves no counted event across a gap that the instance reads. A window that ends between the message and the gap has none to read, and is still exposed if something else keeps its instance open.
+## Options
 
-| a whole fix | why it was not built |
+They were weighed by reading, and only the last was built.
+
+| way | trouble |
 | --- | --- |
 | Give such an event a range of times | Every trigger that is read again would be `undecided`, and so would every `eventually` that it meets |
 | Doubt a count that has a match in a late event's own epoch | A busy key always has one, and a folded instance no longer knows |
-| Mark the late events that may be repeats, and doubt the totals that they raise | It looks right, but changes the journal, the frames and the stored lists, and there was no time to test that |
+| Answer no peer about an epoch until the log has it | Every verdict waits for one more commit. A post of a logged epoch can still be sent again |
+| Let the owner look for a gap between the event's two epochs | This was the first, partial fix. A window that ends before the gap never reads it, and a folded instance has forgotten it |
+| Let the journal mark each late event whose own epoch lies before a gap | It needs the same change of the lists. Gaps and late events mostly come together with no loss, so it would doubt far more |
+| **Let the source mark the late events from before a loss, and doubt only what one more match could have proved** | It changes the journal, the frames and the stored lists |
 
-**A way round.** With `--journal sites`, no topic is read again.
+## Fix
 
-**Tests.** `RelocationTest.aCaptureThatIsReadAgainAfterALostJournalIsNotMovedBesideItself`, and the one after it, which is expected to fail.
+- A source saves the time up to which it may have forgotten records (`ForgottenTime`). It moves on after a stand-in, an accepted loss, a restore, or `lost_until`. A late event from before that time is marked in its batch, and in every list of late events. One that loses its fields keeps the mark.
+- A count or a sum has a `Boundary` at each epoch of its window, which holds only for marked events that are saved in that window. Every verdict of a node, a store or a hub passes that check. `eventually`, `min`, `max`, `distinct`, `nodes` and a count that asks only for any match have none, since a repeat cannot change them.
+- A doubted instance is [judged again](../moving-late-matches.md) with the event taken out where it is saved. If nothing that could be its original is counted, it joins its own epoch. Otherwise that epoch becomes a gap for this instance, which says that there may be one more match. So a limit that is exceeded without the repeat is still `broken`.
+- `explain` says that such an event may have been heard of twice.
+
+The original may have been late too, so it is looked for in every epoch from the event's own to the repeat's, and among the events that are moved.
+A marked trigger's own epoch is unknown to its new journal, but a group may remember the original. So a rule that asks a group what came `before` or `after` it gives `undecided`.
+
+By `"arrival"` a repeat has no time of its own, so every event of the outage that follows a loss is marked. Writing a test for that showed two more faults. A source with named writers had no such outage after a lost site, and now has one of a minute. And a node that closed during any outage saved its last events as if they were on time.
+
+**Tests.** `ReadAgainTest` has live and stored instances, groups, sums, running totals and a hub's rule. Its random cases compare 12 formulas with a run that loses nothing: in 60 seeds, with 14,400 instances, no `met` or `broken` differed. `CoverageTest` shows which events are marked, and `LostSiteTest.aRecordWithATimeInTheStandInsGapIsJudged` shows the mark after a real loss of a site.
+`RelocationTest.norIsItCountedAgainWhereItIsSaved` was expected to fail. Its batch now has the mark, as a source's would, and it expects the same verdict.
+
+**Cost.** Format level 10. An instance that [cannot move](../moving-late-matches.md#what-cannot-be-moved) a marked event is `undecided` if one more match could have given its verdict, even if the event is no repeat. Late events that an earlier release saved have no mark.

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * batch = flags epoch offset (through - epoch) count (late | marks)? bookmark? event*    all varints
  * flags = end (2 bits) | restate &lt;&lt; 2 | close &lt;&lt; 3 | has late &lt;&lt; 4 | has marks &lt;&lt; 5
  *       | has bookmark &lt;&lt; 6            only if stored: see {@link BookmarkBytes}
- * marks = count (least (most - least))* (firstTurn &lt;&lt; 1 | keepsStates)     only if stored
+ *       | has repeats &lt;&lt; 7             only then do its marks say which events may be such
+ * marks = count (least (most - least) mayRepeat?)* (firstTurn &lt;&lt; 1 | keepsStates)  only if stored
  * late  = count                       in their place, in version 6 of the journal
  * event = (type + 1) field*           in the order declared; 0 alone is an undeclared event
  *       | 2^24 type form field*       one that has added fields: see {@link EventForms}
@@ -43,6 +44,7 @@ public final class BatchBytes {
   private static final int HAS_LATE = 16;
   private static final int HAS_MARKS = 32;
   private static final int HAS_BOOKMARK = 64;
+  private static final int HAS_REPEATS = 128;
   private static final int MOST_RECENT_TEXTS = 2048;
   private static final int USUAL_EVENT_BYTES = 28;
 
@@ -106,29 +108,35 @@ public final class BatchBytes {
       BatchLimits.check(batch, mostThroughEpochs());
     }
     boolean hasMarks = !batch.marks().equals(Batch.Marks.NONE);
+    boolean hasRepeats =
+        hasMarks && batch.marks().delays().stream().anyMatch(Batch.Delay::mayRepeat);
     out.writeVarint(
         ENDS.indexOf(batch.end())
             | (batch.restate() ? RESTATE : 0)
             | (batch.close() ? CLOSE : 0)
             | (hasMarks ? HAS_MARKS : 0)
-            | (batch.marks().bookmark().isEmpty() ? 0 : HAS_BOOKMARK));
+            | (batch.marks().bookmark().isEmpty() ? 0 : HAS_BOOKMARK)
+            | (hasRepeats ? HAS_REPEATS : 0));
     out.writeVarint(batch.epoch());
     out.writeVarint(batch.offset());
     out.writeVarint(batch.through() - batch.epoch());
     out.writeVarint(batch.events().size());
     if (hasMarks) {
-      writeMarks(batch.marks(), out);
+      writeMarks(batch.marks(), hasRepeats, out);
     }
     for (Event event : batch.events()) {
       writeEvent(event, out);
     }
   }
 
-  private static void writeMarks(Batch.Marks marks, ByteWriter out) {
+  private static void writeMarks(Batch.Marks marks, boolean hasRepeats, ByteWriter out) {
     out.writeVarint(marks.delays().size());
     for (Batch.Delay delay : marks.delays()) {
       out.writeVarint(delay.least());
       out.writeVarint(delay.most() - delay.least());
+      if (hasRepeats) {
+        out.writeBool(delay.mayRepeat());
+      }
     }
     out.writeVarint(2L * marks.firstTurn() + (marks.keepsStates() ? 1 : 0));
     if (!marks.bookmark().isEmpty()) {
@@ -147,7 +155,8 @@ public final class BatchBytes {
     List<Batch.Delay> delays = new ArrayList<>(late);
     for (int i = 0; i < late; i++) {
       long least = in.readVarint();
-      delays.add(new Batch.Delay(least, least + in.readVarint()));
+      long most = least + in.readVarint();
+      delays.add(new Batch.Delay(least, most, (flags & HAS_REPEATS) != 0 && in.readBool()));
     }
     long ofStates = in.readAtMost(2L * events + 1);
     List<Long> bookmark = (flags & HAS_BOOKMARK) == 0 ? List.of() : BookmarkBytes.read(in);
@@ -156,7 +165,7 @@ public final class BatchBytes {
 
   /** Reads the head of a stored batch, and says how many events follow. They need not be there. */
   public static int skipToStoredEvents(ByteReader in) {
-    int flags = in.readBelow(2 * HAS_BOOKMARK);
+    int flags = in.readBelow(2 * HAS_REPEATS);
     in.readVarint();
     in.readVarint();
     in.readVarint();
@@ -171,7 +180,7 @@ public final class BatchBytes {
 
   /** The same, telling {@code memory} of the heap that it takes. See {@link DecodedSize}. */
   Batch read(ByteReader in, LongConsumer memory) {
-    int flags = in.readBelow(2 * (isStored ? HAS_BOOKMARK : CLOSE));
+    int flags = in.readBelow(2 * (isStored ? HAS_REPEATS : CLOSE));
     if ((flags & END_BITS) >= ENDS.size()) {
       throw in.bad("no batch ends that way");
     }

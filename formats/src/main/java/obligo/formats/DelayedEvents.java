@@ -14,7 +14,7 @@ import obligo.model.Event;
  *
  * <pre>
  * list = count (earliest (saved - earliest) kind fields?)*
- * kind = type + 1, or 0 for no event; plus 2^31 if it is exact
+ * kind = type + 1, or 0 for no event; plus 2^31 if it is exact, and 2^32 if it may be a repeat
  * </pre>
  */
 public final class DelayedEvents {
@@ -30,6 +30,9 @@ public final class DelayedEvents {
 
   /** Lists from before level 9 never have it. */
   private static final long EXACT = 1L << 31;
+
+  /** Nor those from before level 10 this. */
+  private static final long MAY_REPEAT = 1L << 32;
 
   private List<DelayedEvent> all = new ArrayList<>();
   private long bytes;
@@ -96,18 +99,19 @@ public final class DelayedEvents {
     List<DelayedEvent> spans = new ArrayList<>();
     for (DelayedEvent each : events) {
       long earliest = each.earliest();
+      boolean mayRepeat = each.mayRepeat();
       while (!spans.isEmpty() && earliest - spans.get(spans.size() - 1).saved() <= mostApart) {
-        earliest = Math.min(earliest, spans.remove(spans.size() - 1).earliest());
+        DelayedEvent before = spans.remove(spans.size() - 1);
+        earliest = Math.min(earliest, before.earliest());
+        mayRepeat |= before.mayRepeat();
       }
-      spans.add(new DelayedEvent(earliest, each.saved(), null));
+      spans.add(new DelayedEvent(earliest, each.saved(), null, false, mayRepeat));
     }
     return spans;
   }
 
   static DelayedEvent bounded(DelayedEvent late) {
-    return bytesOf(late) > MOST_BYTES_OF_ONE
-        ? new DelayedEvent(late.earliest(), late.saved(), null)
-        : late;
+    return bytesOf(late) > MOST_BYTES_OF_ONE ? late.with(null) : late;
   }
 
   static long bytesOf(DelayedEvent late) {
@@ -125,7 +129,10 @@ public final class DelayedEvents {
       Event event = each.event();
       out.writeZigzag(each.earliest());
       out.writeVarint(each.saved() - each.earliest());
-      out.writeVarint((event == null ? 0 : event.type() + 1L) + (each.isExact() ? EXACT : 0));
+      out.writeVarint(
+          (event == null ? 0 : event.type() + 1L)
+              + (each.isExact() ? EXACT : 0)
+              + (each.mayRepeat() ? MAY_REPEAT : 0));
       if (event != null) {
         BatchBytes.writeWithLengths(event, out);
       }
@@ -137,14 +144,15 @@ public final class DelayedEvents {
     for (int left = in.readCount(); left > 0; left--) {
       long earliest = in.readZigzag();
       long saved = earliest + in.readVarint();
-      long kind = in.readAtMost(2 * EXACT - 1);
+      long kind = in.readAtMost(2 * MAY_REPEAT - 1);
       int type = (int) (kind % EXACT) - 1;
       events.add(
           new DelayedEvent(
               earliest,
               saved,
               type < 0 ? null : BatchBytes.readWithLengths(type, in),
-              kind >= EXACT));
+              (kind & EXACT) != 0,
+              (kind & MAY_REPEAT) != 0));
     }
     return events;
   }

@@ -40,9 +40,10 @@ public enum Format {
    * adds the paths of those members, a source's exact writers and doubts, and repeats that count
    * beside a restatement. Version 10 adds a batch's bookmark, and whether a late event's time is
    * exact, and one match of a count may be the total of several epochs. It adds to a position its
-   * writers' habits and tokens, and the machines' monotonic clocks.
+   * writers' habits and tokens, and the machines' monotonic clocks. Version 11 says which late
+   * events may repeat those of a lost journal, and in a position until when.
    */
-  JOURNAL(Scope.STORED, 'J', 2, 10),
+  JOURNAL(Scope.STORED, 'J', 2, 11),
 
   /**
    * What owners send to the verdict log, and the state machine's state in a snapshot. Records refer
@@ -76,8 +77,11 @@ public enum Format {
    */
   CHECKPOINT(Scope.STORED, 'C', 11, 13),
 
-  /** The residuals that a hub logs. Version 3 adds the late events, and 4 which are exact. */
-  HUB_CHECKPOINT(Scope.STORED, 'H', 1, 4),
+  /**
+   * The residuals that a hub logs. Version 3 adds the late events, 4 which are exact, and 5 which
+   * may be repeats.
+   */
+  HUB_CHECKPOINT(Scope.STORED, 'H', 1, 5),
 
   /** How far a node had read its topic, which the verdict log keeps as the node's checkpoint. */
   BOOKMARK(Scope.STORED, 'M', 1),
@@ -89,9 +93,9 @@ public enum Format {
    * have matches that its cursor does not cover yet. Version 4 says how late a trigger came, and
    * version 5 adds other nodes' late events. In version 6 an obligation may have only a prefix of
    * its key, and a group fewer than eight shares. Version 7 says whether a late event's time is
-   * exact.
+   * exact, and version 8 whether it may be a repeat.
    */
-  STATE_STORE(Scope.STORED, 'Q', 1, 7),
+  STATE_STORE(Scope.STORED, 'Q', 1, 8),
 
   /** The frames and datagrams of a connection between two processes. */
   LINK(Scope.BETWEEN_PROCESSES, 'L', 4),
@@ -100,7 +104,7 @@ public enum Format {
   REPLICATION(Scope.BETWEEN_PROCESSES, 'P', 7),
 
   /** What monitors say in their sessions. */
-  MONITOR_FRAMES(Scope.BETWEEN_PROCESSES, 'F', 8),
+  MONITOR_FRAMES(Scope.BETWEEN_PROCESSES, 'F', 9),
 
   /** The binary body of {@code POST /v1/batches}. */
   BATCH_REQUEST(Scope.EXTERNAL, 'B', 1),
@@ -139,7 +143,7 @@ public enum Format {
    * Numbers the sets of formats that releases have written. A release opens a folder of its own
    * level or any earlier one, and refuses a later one.
    */
-  public static final int LEVEL = 9;
+  public static final int LEVEL = 10;
 
   /** The manifests of level 1 name no level. */
   private static final Pattern NAMED_LEVEL = Pattern.compile("level\\.(\\d{1,9}) ");

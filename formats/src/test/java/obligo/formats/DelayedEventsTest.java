@@ -48,6 +48,19 @@ class DelayedEventsTest {
   }
 
   @Test
+  void oneThatMayBeARepeatStillMayWithoutItsFields() {
+    var kept = new DelayedEvents();
+    var huge = new Event(0, new long[0], new String[] {"x".repeat(100_000)});
+    kept.addAll(List.of(new DelayedEvent(1, 5, huge, true, /* mayRepeat= */ true)));
+    LongStream.of(6, 70, 80)
+        .forEach(it -> kept.addAll(List.of(new DelayedEvent(it - 2, it, huge))));
+    kept.shrink();
+    assertThat(kept.savedAfter(-1))
+        .map(DelayedEvent::mayRepeat)
+        .containsExactly(true, false, false);
+  }
+
+  @Test
   void itKeepsNoHugeEventAndNothingTwice() {
     var kept = new DelayedEvents();
     var huge = new Event(0, new long[0], new String[] {"x".repeat(100_000)});

@@ -35,6 +35,7 @@ class FormatTest {
           "monitor-frames.5",
           "monitor-frames.6",
           "monitor-frames.7",
+          "monitor-frames.8",
           "replication.4",
           "replication.5",
           "replication.6");

@@ -168,9 +168,9 @@ public final class Facts {
     slot(slot).replaceEvents(slot(slot).heardFromAll(), new EpochTotal(summary, field));
   }
 
-  /** Whether some node of the slot's place has a gap in these epochs. */
-  public boolean hasGap(int slot, long from, long to) {
-    return slot(slot).hasGap(from, to);
+  /** Whether an event's slot has a match in these epochs. */
+  public boolean hasMatchIn(int slot, long from, long to) {
+    return slot(slot).rows().total(from, to) > 0;
   }
 
   /** Whether any slot has a match or a change in this epoch. */

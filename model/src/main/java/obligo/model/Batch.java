@@ -28,9 +28,17 @@ public record Batch(
     GAP
   }
 
-  /** By how many epochs an event may have happened before the one that it is saved in. */
-  public record Delay(long least, long most) {
+  /**
+   * By how many epochs an event may have happened before the one that it is saved in.
+   *
+   * @param mayRepeat whether a journal that is lost may have had it too, and told other nodes of it
+   */
+  public record Delay(long least, long most, boolean mayRepeat) {
     public static final Delay UNKNOWN = new Delay(0, Epochs.MAX);
+
+    public Delay(long least, long most) {
+      this(least, most, false);
+    }
   }
 
   /**
@@ -94,7 +102,8 @@ public record Batch(
                     epoch,
                     events.get(i).type() < 0 ? null : events.get(i),
                     events.get(i).type() >= 0
-                        && marks.delays.get(i).least == marks.delays.get(i).most))
+                        && marks.delays.get(i).least == marks.delays.get(i).most,
+                    marks.delays.get(i).mayRepeat))
         .toList();
   }
 

@@ -9,9 +9,20 @@ import org.jspecify.annotations.Nullable;
  * @param event null if this stands for any number of events of any type, which all happened and are
  *     all saved within these epochs
  * @param isExact whether it is known to have happened in the earliest
+ * @param mayRepeat see {@link Batch.Delay}
  */
-public record DelayedEvent(long earliest, long saved, @Nullable Event event, boolean isExact) {
+public record DelayedEvent(
+    long earliest, long saved, @Nullable Event event, boolean isExact, boolean mayRepeat) {
+  public DelayedEvent(long earliest, long saved, @Nullable Event event, boolean isExact) {
+    this(earliest, saved, event, isExact, false);
+  }
+
   public DelayedEvent(long earliest, long saved, @Nullable Event event) {
     this(earliest, saved, event, false);
+  }
+
+  /** The same with its event in another form, or with none. */
+  public DelayedEvent with(@Nullable Event other) {
+    return new DelayedEvent(earliest, saved, other, isExact && other != null, mayRepeat);
   }
 }

@@ -122,7 +122,8 @@ public record EpochOffset(long firstEpoch, boolean hasPast) {
           offset.internal(late.earliest()),
           offset.internal(late.saved()),
           late.event(),
-          late.isExact());
+          late.isExact(),
+          late.mayRepeat());
     }
 
     @Override

@@ -204,6 +204,14 @@ class LostSiteTest {
             SEATS.keySet().forEach(node -> write(cluster, node, ""));
             return verdicts(cluster).stream().anyMatch(verdict -> verdict.startsWith("b "));
           });
+      String saved =
+          verdicts(cluster).stream().filter(it -> it.startsWith("b ")).findFirst().orElseThrow();
+      String explain =
+          "/v1/explain?rule=answered&node=b&index=0&epoch="
+              + saved.substring(2, saved.indexOf('.'));
+      Await.until(
+          "it is known as a possible repeat",
+          () -> cluster.get("c", explain).body().contains("may have heard of it twice"));
     }
   }
 

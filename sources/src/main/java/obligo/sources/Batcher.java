@@ -440,14 +440,19 @@ public final class Batcher {
    */
   public List<Batch> batchesBefore(long before, long firstWatched, long gapsBefore) {
     return batchesBefore(
-        before,
-        new Coverage(
-            context.firstEpoch(),
-            firstWatched,
-            gapsBefore,
-            Long.MAX_VALUE,
-            List.of(),
-            Coverage.Epochs.NONE));
+        before, withGaps(firstWatched, gapsBefore, Coverage.Epochs.NONE, Long.MIN_VALUE));
+  }
+
+  private Coverage withGaps(
+      long firstWatched, long gapsBefore, Coverage.Epochs delayed, long forgottenBefore) {
+    return new Coverage(
+        context.firstEpoch(),
+        firstWatched,
+        gapsBefore,
+        Long.MAX_VALUE,
+        List.of(),
+        delayed,
+        forgottenBefore);
   }
 
   List<Batch> batchesBefore(long before, Coverage seen) {
@@ -468,8 +473,8 @@ public final class Batcher {
   }
 
   /** The same for all epochs up to the last that holds anything. Empty once there is none. */
-  List<Batch> batchesOfAllAsGaps() {
-    return batchesBefore(open.end(), open.end(), open.end());
+  List<Batch> batchesOfAllAsGaps(Coverage.Epochs delayed, long forgottenBefore) {
+    return batchesBefore(open.end(), withGaps(open.end(), open.end(), delayed, forgottenBefore));
   }
 
   /** An epoch, with as many of the empty ones that follow it as end in the same way. */
@@ -481,9 +486,9 @@ public final class Batcher {
         long timeMs = Timestamps.toMs(startNs(epoch) + timed.sinceStartNs());
         long epochs = epoch - times.epochAt(timeMs);
         lateInLastBatches.add(new LateEvent(epoch, delays.size(), timeMs));
-        delays.add(new Batch.Delay(epochs, epochs));
+        delays.add(seen.exactDelay(epoch, epochs));
       } else if (seen.delayed().contains(epoch) && !timed.restates()) {
-        delays.add(new Batch.Delay(0, epoch - seen.delayed().from()));
+        delays.add(seen.delayOnArrival(epoch));
       }
     }
     boolean isFlawed = content.isGap || mayRulesLookFor(content.passedOver, epoch);

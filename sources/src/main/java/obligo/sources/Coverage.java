@@ -2,6 +2,7 @@ package obligo.sources;
 
 import java.util.List;
 import java.util.stream.LongStream;
+import obligo.model.Batch;
 
 /**
  * The epochs of which a source could have seen every event. Only these are sealed, and all others
@@ -12,9 +13,16 @@ import java.util.stream.LongStream;
  *     them
  * @param gaps further epochs that may lack events
  * @param delayed the events of these epochs may have happened in any earlier one of them
+ * @param forgottenBefore a late event that may have happened before this epoch may be a repeat
  */
 record Coverage(
-    long statesFrom, long firstWatched, long from, long before, List<Epochs> gaps, Epochs delayed) {
+    long statesFrom,
+    long firstWatched,
+    long from,
+    long before,
+    List<Epochs> gaps,
+    Epochs delayed,
+    long forgottenBefore) {
   /** From one epoch up to, but not including, another. */
   record Epochs(long from, long before) {
     static final Epochs NONE = new Epochs(0, 0);
@@ -30,6 +38,17 @@ record Coverage(
 
   boolean coversStates(long epoch) {
     return epoch >= statesFrom && isSeen(epoch);
+  }
+
+  /** Of an event that is saved in this epoch, and happened so many before it. */
+  Batch.Delay exactDelay(long epoch, long epochs) {
+    return new Batch.Delay(epochs, epochs, epoch - epochs < forgottenBefore);
+  }
+
+  /** Of an event of one of the {@code delayed} epochs. A repeat may be older than them all. */
+  Batch.Delay delayOnArrival(long epoch) {
+    boolean mayRepeat = delayed.from < forgottenBefore;
+    return new Batch.Delay(0, Math.max(mayRepeat ? 1 : 0, epoch - delayed.from), mayRepeat);
   }
 
   private boolean isSeen(long epoch) {

@@ -301,6 +301,15 @@ public final class LiveSource {
         || writers.hasUnsavedSilence();
   }
 
+  /** Its journal lacks records that it may have saved until now. See {@link ForgottenTime}. */
+  public void noteForgottenRecords(long nowMs) {
+    state.forgotten.extendTo(Math.max(nowMs, sealedUntilMs()) + 1);
+    if (state.source.isByArrival()) {
+      // What is sent again has no time of its own, so only an outage can make it late.
+      state.noteLoss(nowMs + state.hold.backoffMs(Long.MAX_VALUE));
+    }
+  }
+
   /** Events up to now may be lost, so their epochs end as gaps. Writers do not send them again. */
   public void noteLoss(long nowMs) {
     state.noteLoss(nowMs);
@@ -313,6 +322,7 @@ public final class LiveSource {
    */
   public void noteRestore(long nowMs) {
     state.noteLoss(writers.endOfLossAtARestore(nowMs));
+    noteForgottenRecords(nowMs);
     if (state.firstWatch.isUndecided()) {
       // Its writers may have begun in the posts that are lost, and changed states.
       state.firstWatch.beginsBy(sealedUntilMs());
@@ -407,7 +417,9 @@ public final class LiveSource {
    * so the epochs of all that is saved end as gaps. The batch after those closes the node.
    */
   public List<Batch> dueToClose() {
-    List<Batch> rest = batcher.batchesOfAllAsGaps();
+    List<Batch> rest =
+        batcher.batchesOfAllAsGaps(
+            writers.delayedEpochs(), state.forgotten.beforeEpoch(state.source.times()));
     return rest.isEmpty() ? List.of(Batch.closing(new Position(batcher.nextEpoch(), 0))) : rest;
   }
 

@@ -47,6 +47,7 @@ final class Sealer {
         times.epochAt(state.lostUntilMs - 1) + 1,
         completeMs == Long.MAX_VALUE ? Long.MAX_VALUE : times.epochAt(completeMs),
         state.doubts.gapsBefore(dueBefore),
-        writers.delayedEpochs());
+        writers.delayedEpochs(),
+        state.forgotten.beforeEpoch(times));
   }
 }

@@ -21,7 +21,8 @@ import obligo.formats.ByteWriter;
  * more     = count (writer first last)* count (types epoch)*
  * unwatched = 0 until (0 0 statesFrom)?      see {@link FirstWatch}
  * item     = see {@link SavedMap}, of {@link ExactWriters}, {@link Doubts} or locked-out writers.
- *            From version 10 also of {@link Holes}, the {@link TokenWatch} or the {@link WritersClock}
+ *            From version 10 also of {@link Holes}, the {@link TokenWatch} or the {@link WritersClock},
+ *            and from version 11 of the {@link ForgottenTime}
  * lost     = from until                      no such time is as small as a tag
  * </pre>
  */
@@ -57,6 +58,7 @@ final class SourceState {
   final SavedMap<Holes.Habit> habits =
       new SavedMap<>(Holes.TAG, Holes.Habit::write, Holes.Habit::read);
   final TokenWatch tokens = new TokenWatch();
+  final ForgottenTime forgotten = new ForgottenTime();
 
   private final List<SavedMap<?>> maps;
 
@@ -87,7 +89,13 @@ final class SourceState {
     doubts = new Doubts(source);
     maps =
         List.of(
-            exactWriters, doubts.open, lockedOut, habits, tokens.byWriter, writersClock.anchors);
+            exactWriters,
+            doubts.open,
+            lockedOut,
+            habits,
+            tokens.byWriter,
+            writersClock.anchors,
+            forgotten.saved);
   }
 
   long sealedUntilMs() {
@@ -172,6 +180,7 @@ final class SourceState {
     maps.forEach(map -> map.endReading(number));
     lostUntilMs = Math.max(lostUntilMs, source.timing().lostUntilMs());
     delayedUntilMs = lostUntilMs;
+    forgotten.extendTo(source.timing().lostUntilMs());
     // sources.json may have changed, and nothing would bring these up to date.
     if (!source.isExact() && firstWatch.isUndecided()) {
       firstWatch.beginsBy(nowMs);

@@ -108,6 +108,55 @@ class CoverageTest {
   }
 
   @Test
+  void onlyALateEventFromBeforeARestoreMayBeARepeat() {
+    var node = new TestNode("'lateness': '2s', 'writers': ['a']");
+    node.runUntil(20_000);
+    node.restoreAfter(5_000);
+    node.runUntil(60_000);
+    node.post("a", sale(1, 60_000));
+    node.runUntil(80_000);
+    node.failOverFor(1_000);
+    assertThat(node.post("a", sale(2, 19_000) + sale(3, 40_000)).late()).isEqualTo(2);
+    assertThat(node.stepToClose()).isFalse();
+    assertThat(node.batches.stream().flatMap(it -> it.delayed().stream()))
+        .map(DelayedEvent::mayRepeat)
+        .containsExactly(true, false);
+  }
+
+  @Test
+  void byArrivalSoMayAllThatComeBeforeTheOperatorEndsTheLoss() {
+    var node = new TestNode(ARRIVAL);
+    node.runUntil(20_000);
+    node.restoreAfter(5_000);
+    node.post("", sale(1, 0));
+    node.runUntil(60_000);
+    node.post("", sale(2, 0));
+    node.runUntil(61_000);
+    var _ = node.take(LiveSource.NO_WRITER, "", true);
+    node.runUntil(100_000);
+    node.failOverFor(8_000);
+    node.post("", sale(3, 0));
+    node.runUntil(140_000);
+    assertThat(node.batches.stream().flatMap(it -> it.delayed().stream()))
+        .map(DelayedEvent::mayRepeat)
+        .containsExactly(true, true, false);
+  }
+
+  @Test
+  void byArrivalSoMayWhatANamedWriterSendsAgainAfterALostSite() {
+    var node = new TestNode(ARRIVAL + ", 'writers': ['a']");
+    node.loseItsSite(20_000, 20_000);
+    node.noteForgottenRecords();
+    node.post("a", sale(1, 0));
+    node.runUntil(100_000);
+    node.post("a", sale(2, 0));
+    assertThat(node.stepToClose()).isFalse();
+    assertThat(node.batches.stream().flatMap(it -> it.delayed().stream()))
+        .map(DelayedEvent::mayRepeat)
+        .containsExactly(true);
+  }
+
+  @Test
   void byArrivalTheEventsThatAnOutageMayHavePutOffAreLate() {
     var node = new TestNode(ARRIVAL);
     node.post("", sale(1, 0));

@@ -174,6 +174,10 @@ final class TestNode {
     beginAt(timeMs - nowMs);
   }
 
+  void noteForgottenRecords() {
+    live.noteForgottenRecords(clock());
+  }
+
   List<DelayedEvent> lateEventsOfTheLastPost() {
     return live.lateEventsOf(entries.getLast().placed);
   }

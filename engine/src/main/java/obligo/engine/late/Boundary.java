@@ -26,15 +26,30 @@ import obligo.model.Verdict;
  * boundary leaves the formula's truth as it is.
  *
  * <p>A plain window has one at each end. Where the order of events matters, as under {@code until},
- * every epoch that is read has one.
+ * every epoch that is read has one. So has each that is counted or summed, but only for an event
+ * that {@linkplain obligo.model.Batch.Delay#mayRepeat may be a repeat}, since it may count on both
+ * sides.
  *
  * @param sign 1 if an event that is delayed across it can only make the formula truer, -1 if only
  *     falser, else 0
  * @param byAbsence the verdicts that such an event can falsify without being among their matches
+ * @param isOfRepeats whether it holds only for such a repeat, which is saved no later than {@code
+ *     last}
  */
-record Boundary(Formula.EventAtom atom, long first, long last, int sign, Set<Verdict> byAbsence) {
+record Boundary(
+    Formula.EventAtom atom,
+    long first,
+    long last,
+    int sign,
+    Set<Verdict> byAbsence,
+    boolean isOfRepeats) {
   private static final Set<Verdict> EITHER = Set.of(Verdict.MET, Verdict.BROKEN);
   private static final Window NOW = new Window(0, 0);
+
+  private Boundary(
+      Formula.EventAtom atom, long first, long last, int sign, Set<Verdict> byAbsence) {
+    this(atom, first, last, sign, byAbsence, false);
+  }
 
   /** What is asked of a formula's truths in the epochs of a window. */
   private enum Use {
@@ -111,6 +126,22 @@ record Boundary(Formula.EventAtom atom, long first, long last, int sign, Set<Ver
     };
   }
 
+  /** Whether every count above 0 gives the same truth. */
+  private static boolean asksOnlyForAny(Formula.Count count) {
+    return switch (count.comparison()) {
+      case AT_LEAST, LESS -> count.bound() <= 1;
+      case GREATER, AT_MOST, EQUAL, NOT_EQUAL -> count.bound() <= 0;
+    };
+  }
+
+  private static boolean isChangedByARepeat(Value.Aggregate aggregate) {
+    return switch (aggregate) {
+      case Value.NodeCount _ -> false;
+      case Value.EventCount _ -> true;
+      case Value.FieldSummary it -> it.summary() == Value.Summary.SUM;
+    };
+  }
+
   private static boolean isOne(Window epochs) {
     return epochs.from() == epochs.to();
   }
@@ -167,11 +198,18 @@ record Boundary(Formula.EventAtom atom, long first, long last, int sign, Set<Ver
         case Formula.Unless unless -> visitEach(unless, ahead(at, Window.UNBOUNDED));
         case Formula.Since since -> visitEach(since, back(at, new Window(0, since.window().to())));
         case Formula.Nodes nodes -> withSign(0, () -> visitEach(nodes, at));
-        case Formula.Count count ->
-            visitTotal(count.atom(), at, count.window(), signOf(count.comparison()));
+        case Formula.Count count -> {
+          visitTotal(count.atom(), at, count.window(), signOf(count.comparison()));
+          if (!asksOnlyForAny(count)) {
+            addRepeats(count.atom(), ahead(at, count.window()), signOf(count.comparison()));
+          }
+        }
         case Formula.Holds holds -> {
           for (Value.Aggregate each : holds.aggregates().toList()) {
             visitTotal(each.atom(), at, each.window(), 0);
+            if (each.atom() instanceof Formula.EventAtom atom && isChangedByARepeat(each)) {
+              addRepeats(atom, ahead(at, each.window()), 0);
+            }
           }
         }
         case Formula.Some(var window, var variable, var atom, var body) -> {
@@ -216,6 +254,13 @@ record Boundary(Formula.EventAtom atom, long first, long last, int sign, Set<Ver
 
     private void visitTotal(Formula.Atom atom, Window at, Window window, int ofAMatch) {
       withSign(ofAMatch, () -> visit(atom, ahead(at, window), isOne(at) ? Use.SOME : Use.EACH));
+    }
+
+    private void addRepeats(Formula.EventAtom atom, Window epochs, int ofAMatch) {
+      long last = plus(epochs.to(), slack);
+      if (last > epochs.from()) {
+        found.add(new Boundary(atom, epochs.from() + 1, last, sign * ofAMatch, Set.of(), true));
+      }
     }
 
     private void add(Formula.EventAtom atom, Window epochs, Use use) {

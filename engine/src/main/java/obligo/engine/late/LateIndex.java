@@ -43,10 +43,16 @@ final class LateIndex {
    * Whether one has moved across the start of any of these epochs, and either surely matches or may
    * be one of the matches of the basis.
    *
+   * @param mayMatter is false of those, with fields or none, that are to be passed over
    * @param counts is asked once about each candidate, and is false of those that do not matter
    */
   boolean hasAnyAcross(
-      long first, long last, Matcher matcher, Doubts.Basis basis, Predicate<DelayedEvent> counts) {
+      long first,
+      long last,
+      Matcher matcher,
+      Doubts.Basis basis,
+      Predicate<DelayedEvent> mayMatter,
+      Predicate<DelayedEvent> counts) {
     Run candidates = candidatesOf(matcher);
     Predicate<DelayedEvent> matches =
         late ->
@@ -55,8 +61,9 @@ final class LateIndex {
               case FALSE -> false;
               case UNKNOWN -> basis.mayHaveMatchIn().test(late.saved());
             };
-    return ofAnyType.hasAnyAcross(first, last, _ -> true)
-        || (candidates != null && candidates.hasAnyAcross(first, last, counts.and(matches)));
+    return ofAnyType.hasAnyAcross(first, last, mayMatter)
+        || (candidates != null
+            && candidates.hasAnyAcross(first, last, mayMatter.and(counts).and(matches)));
   }
 
   /**
@@ -104,7 +111,7 @@ final class LateIndex {
       return;
     }
     Event event = reading.apply(stored.event());
-    var late = new DelayedEvent(stored.earliest(), stored.saved(), event, stored.isExact());
+    var late = stored.with(event);
     byType.computeIfAbsent(event.type(), _ -> new Run()).add(late);
     byKey.forEach(
         (key, byValue) -> {

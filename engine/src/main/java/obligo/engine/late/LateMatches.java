@@ -153,6 +153,7 @@ public final class LateMatches implements Doubts {
                     last,
                     new Matcher(boundary.atom(), trigger),
                     resting,
+                    late -> !boundary.isOfRepeats() || mayBeCountedTwice(late, last),
                     allButOne(epoch, saved, itself)
                         .and(late -> !isSealed || !isMoved(boundary, node, late, resting)))) {
           return true;
@@ -160,6 +161,11 @@ public final class LateMatches implements Doubts {
       }
     }
     return false;
+  }
+
+  /** One with no fields stands for events that may be saved in any of its epochs. */
+  private static boolean mayBeCountedTwice(DelayedEvent late, long lastCounted) {
+    return late.mayRepeat() && (late.event() == null || late.saved() <= lastCounted);
   }
 
   private static boolean isMoved(Boundary boundary, int node, DelayedEvent late, Basis basis) {

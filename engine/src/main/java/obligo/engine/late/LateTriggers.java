@@ -64,7 +64,8 @@ public final class LateTriggers {
       int index = instances.index(entry);
       Event trigger = epoch.events().get(index);
       Rulebook.Version version = pending.rulebook().inForceAt(instances.epoch());
-      long earliest = epoch.epoch() - epoch.marks().delays().get(index).most();
+      Batch.Delay delay = epoch.marks().delays().get(index);
+      long earliest = epoch.epoch() - delay.most();
       var late = new Evidence(trigger, REASON);
       var broken = new Evidence(trigger, "the triggering event breaks the rule by itself");
       var truthsThen = new Deferred<>(() -> former.truthsThen(index));
@@ -92,7 +93,7 @@ public final class LateTriggers {
           case UNKNOWN -> {
             if (delayOf(epoch, index) == 0
                 || earliest < 0
-                || ownEpochs.mayNeedItsPlace(rule, trigger, earliest)) {
+                || ownEpochs.mayNeedItsPlace(rule, trigger, earliest, delay.mayRepeat())) {
               pending.decide(instances, entry, slot, Verdict.UNDECIDED, late);
             }
           }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import obligo.language.Conditions.Reading;
 import obligo.language.Formula;
+import obligo.language.Place;
 import obligo.language.Rule;
 import obligo.language.Truth;
 import obligo.model.Event;
@@ -32,14 +33,22 @@ final class OwnEpochs {
     this.journal = journal;
   }
 
-  /** Whether the rule may ask if some event of that epoch is before or after the trigger. */
-  boolean mayNeedItsPlace(Rule rule, Event trigger, long epoch) {
+  /**
+   * Whether the rule may ask if some event of that epoch is before or after the trigger.
+   *
+   * @param mayRepeat whether a lost journal may have had that epoch. A group may still know its
+   *     events
+   */
+  boolean mayNeedItsPlace(Rule rule, Event trigger, long epoch, boolean mayRepeat) {
     return Boundary.orderedAgainstTheTrigger(rule.formula())
         .filter(atom -> rule.mayMean(atom.place(), node))
         .anyMatch(
             atom ->
                 !(atom instanceof Formula.EventAtom ofEvents)
                     || epoch < journal.first()
+                    || (mayRepeat
+                        && atom.place() instanceof Place.Named group
+                        && group.members().size() > 1)
                     || hasAMatch(epoch, new Matcher(ofEvents, trigger)));
   }
 

@@ -36,11 +36,13 @@ public final class Relocation {
   private static final int MOST_MOVES = 1 << 10;
 
   private record Move(Lookup lookup, int node, DelayedEvent late, boolean leaves, boolean joins) {
-    /** A gap may be a lost journal, which had told of the event before it was read again. */
-    boolean mayCountTwiceIn(Facts facts) {
-      return joins
-          && lookup.need().compareTo(Need.COUNTS) >= 0
-          && facts.hasGap(lookup.slot(), late.earliest(), late.saved());
+    boolean mayCountTwice() {
+      return joins && late.mayRepeat() && lookup.need().compareTo(Need.COUNTS) >= 0;
+    }
+
+    /** Equal for an event and its repeat. */
+    List<Object> original() {
+      return List.of(lookup.slot(), node, late.earliest(), Objects.requireNonNull(late.event()));
     }
   }
 
@@ -162,9 +164,7 @@ public final class Relocation {
 
   /** Changes the facts that proved the verdict. Returns false if it has left them as they were. */
   public boolean applyTo(Facts facts) {
-    if (moved.isEmpty()
-        || facts.size() > MOST_FACTS
-        || moves.stream().anyMatch(it -> it.mayCountTwiceIn(facts))) {
+    if (moved.isEmpty() || facts.size() > MOST_FACTS) {
       return false;
     }
     // All leave first, or one might take away another that has joined an epoch with few answers.
@@ -174,15 +174,34 @@ public final class Relocation {
         facts.unmatch(move.lookup.slot(), node, move.late.saved());
       }
     }
+    // A lost journal has told of an original in its own epoch, or in a later one if it was late.
+    Set<List<Object>> counted = new HashSet<>();
     for (Move move : moves) {
-      if (move.joins && move.lookup.need() == Need.EVENTS) {
-        Event event = Objects.requireNonNull(move.late.event());
-        facts.event(move.lookup.slot(), move.node, move.late.earliest(), 0, event);
-      } else if (move.joins) {
-        facts.match(move.lookup.slot(), move.node, move.late.earliest(), 1);
+      if (move.mayCountTwice()
+          && facts.hasMatchIn(move.lookup.slot(), move.late.earliest(), move.late.saved())) {
+        counted.add(move.original());
+      }
+    }
+    for (Move move : moves) {
+      if (move.joins) {
+        boolean isNew = counted.add(move.original());
+        join(move, move.mayCountTwice() && !isNew, facts);
       }
     }
     return true;
+  }
+
+  /** One that may be there already leaves a gap, which says that there may be more matches. */
+  private static void join(Move move, boolean mayBeThere, Facts facts) {
+    int slot = move.lookup.slot();
+    long epoch = move.late.earliest();
+    if (mayBeThere) {
+      facts.gap(slot, move.node, epoch, epoch);
+    } else if (move.lookup.need() == Need.EVENTS) {
+      facts.event(slot, move.node, epoch, 0, Objects.requireNonNull(move.late.event()));
+    } else {
+      facts.match(slot, move.node, epoch, 1);
+    }
   }
 
   /** Of a verdict from the facts that it has changed. */

@@ -123,6 +123,11 @@ final class SourceTerm {
     if (monitor.firstUnjudgedEpoch() > context.firstEpoch()) {
       source.noteJudgedBefore(monitor.firstUnjudgedEpoch());
     }
+    if (Math.max(journal.sealedBefore(), context.firstEpoch())
+        < journal.frontier().next().epoch()) {
+      // No source has ended its last epochs, so they stand for those of a lost journal.
+      source.noteForgottenRecords(nowMs);
+    }
     long servedMs = source.lastServedMs();
     if (source.isOfATopic()) {
       topic = new TopicSource(source, this::savePost, nowMs);
@@ -408,6 +413,7 @@ final class SourceTerm {
   private void noteAnyLoss(long nowMs) {
     if (monitor.hasLostEpochs()) {
       source.noteLoss(nowMs);
+      source.noteForgottenRecords(nowMs);
       if (!hasNotedItsLoss && (context.source().isByClock() || context.source().isExact())) {
         noteRestore(nowMs, nowMs);
       }

@@ -24,6 +24,8 @@ import obligo.sources.LateEvent;
 public record LateSearch(
     Cluster cluster, SavedEpochs journal, LongFunction<List<LateEvent>> flags, JournalQuery query) {
   private static final int MOST_NOTES = 8;
+  private static final String MAY_REPEAT =
+      ". A journal that was lost may have had it too, so other nodes may have heard of it twice";
 
   /** Sentences for an {@link Explanation}. */
   public record Result(List<String> notes) {}
@@ -45,7 +47,7 @@ public record LateSearch(
       Batch epoch = journal.read(next);
       for (LateEvent late : epoch.events().isEmpty() ? List.<LateEvent>of() : flags.apply(next)) {
         if (late.epoch() == next && notes.size() < MOST_NOTES) {
-          noteOn(late, epoch.events().get(late.index()), asked).ifPresent(notes::add);
+          noteOn(late, epoch, asked).ifPresent(notes::add);
         }
       }
       next = epoch.through() + 1;
@@ -53,11 +55,19 @@ public record LateSearch(
     return new Result(notes);
   }
 
-  private Optional<String> noteOn(LateEvent late, Event event, Inquiry.Late asked) {
+  private Optional<String> noteOn(LateEvent late, Batch saved, Inquiry.Late asked) {
+    Event event = saved.events().get(late.index());
+    boolean mayRepeat =
+        late.index() < saved.lateEvents() && saved.marks().delays().get(late.index()).mayRepeat();
     long ownEpoch = cluster.times().epochAt(late.timeMs());
     String story =
-        "happened at %s, in epoch %d, but reached %s after that was sealed, and is saved in epoch %d"
-            .formatted(Instant.ofEpochMilli(late.timeMs()), ownEpoch, asked.node(), late.epoch());
+        "happened at %s, in epoch %d, but reached %s after that was sealed, and is saved in epoch %d%s"
+            .formatted(
+                Instant.ofEpochMilli(late.timeMs()),
+                ownEpoch,
+                asked.node(),
+                late.epoch(),
+                mayRepeat ? MAY_REPEAT : "");
     if (late.epoch() == asked.epoch() && late.index() == asked.index()) {
       return Optional.of("The trigger was late. It " + story + ".");
     }

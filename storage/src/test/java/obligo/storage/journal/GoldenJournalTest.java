@@ -163,6 +163,24 @@ class GoldenJournalTest {
   }
 
   @Test
+  void soDoesTheMarkOfOneThatMayBeARepeat() throws IOException {
+    var delays = List.of(new Batch.Delay(5, 5, /* mayRepeat= */ true), new Batch.Delay(2, 2));
+    var marks = new Batch.Marks(delays, 0, false);
+    var batch = new Batch(0, 0, List.of(EVENT, EVENT), Batch.End.SEAL, 40, false, false, marks);
+    commands = new ArrayList<>(commands);
+    commands.set(2, JournalCommand.seal(0, 0, new byte[0], List.of(batch), CODEC));
+    commands.set(3, JournalCommand.seal(7, 0, new byte[0], LATE, CODEC));
+    GOLDEN.pin("seal-with-a-repeat", commands.get(2));
+    assertThat(replay(Snapshot.NONE).batchesOf(0)).containsExactly(batch);
+
+    Snapshot snapshot = replay(Snapshot.NONE).dueCut().orElseThrow().snapshot();
+    GOLDEN.pin("snapshot-with-a-repeat", snapshot.state().toByteArray());
+    assertThat(replay(snapshot).delayed().savedAfter(-1))
+        .map(DelayedEvent::mayRepeat)
+        .containsExactly(true, false);
+  }
+
+  @Test
   void versionSixDoesNotSayHowLateAnEventIs() throws IOException {
     byte[] bytes = Files.readAllBytes(Golden.DATA.resolve("journal.6/batch-with-late-events"));
     assertThat(BatchBytes.stored(new Schema(List.of())).decode(bytes).marks().delays())

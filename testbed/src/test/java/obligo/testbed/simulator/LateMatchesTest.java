@@ -378,9 +378,10 @@ class LateMatchesTest {
     var saved = all.stream().filter(it -> it.saved() == epoch).toList();
     var delays =
         saved.stream()
-            .map(it -> epoch - it.earliest())
-            .filter(by -> by > 0)
-            .map(by -> new Batch.Delay(by, by));
+            .filter(it -> it.earliest() < epoch)
+            .map(
+                it ->
+                    new Batch.Delay(epoch - it.earliest(), epoch - it.earliest(), it.mayRepeat()));
     return with(
         Batch.sealed(epoch, List.of()),
         saved.stream().map(DelayedEvent::event).toList(),

@@ -21,7 +21,6 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.DelayedEvent;
 import obligo.model.Event;
@@ -88,7 +87,6 @@ class RelocationTest {
   }
 
   @Test
-  @KnownBug(value = "read-again-counts-twice", fails = "\\[BROKEN\\]")
   void norIsItCountedAgainWhereItIsSaved() {
     var nodes = judgeACaptureThatIsReadAgain(100);
     assertThat(nodes.verdicts).containsExactly(UNDECIDED);
@@ -113,7 +111,8 @@ class RelocationTest {
     while (nodes.epoch < 74) {
       nodes.end(B, new Batch(nodes.epoch, 0, List.of(), Batch.End.GAP, nodes.epoch, false, false));
     }
-    var again = new DelayedEvent(30, 74, events(CAPTURE, 1, 2).getFirst());
+    var again =
+        new DelayedEvent(30, 74, events(CAPTURE, 1, 2).getFirst(), true, /* mayRepeat= */ true);
     nodes.end(B, LateMatchesTest.savedIn(74, List.of(again)));
     nodes.idle(60);
     return nodes;
