@@ -1,5 +1,6 @@
 package obligo.transport;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -173,6 +174,30 @@ class TransportTest {
 
     @Override
     public void enclose(int peer, Consumer<byte[]> enclosed) {}
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {40, 400, 4_000})
+  void aNodeKeepsNoStreamForTheNodesOfWhichItOnlyHears(int nodes) {
+    var listener = new End(new Network(1), 0);
+    List<Address> sentTo = new ArrayList<>();
+    var layout = new Layout(Collections.nCopies(nodes, 0), 1);
+    var transport = new Transport(layout, 0, (to, _) -> sentTo.add(to), listener);
+    transport.open(1, 0);
+    for (int peer = 0; peer < layout.participants(); peer++) {
+      transport.meet(peer, 5, 0, 0);
+    }
+    transport.meet(1, 6, 2, 0);
+
+    assertThat(transport.connections()).as("only that to its hub").isOne();
+    assertThat(listener.restarts).isOne();
+
+    listener.peers[1].waiting++;
+    transport.sendBy(1, 0);
+    transport.flush(0, 0);
+
+    assertThat(sentTo).containsExactly(new Address(1, 2));
+    assertThat(listener.peers[1].written).as("with no greeting first").isOne();
   }
 
   @Test

@@ -53,12 +53,16 @@ final class SlabAsker {
     this.context = context;
     this.inbox = inbox;
     key = new KeyDigest(context.plans().cache().digestSecret());
-    singleNodes =
-        IntStream.range(0, context.layout().capacity())
-            .mapToObj(node -> new int[] {node})
-            .toArray(int[][]::new);
+    singleNodes = new int[context.layout().capacity()][];
     batches = new SlabBatch[context.layout().capacity()];
     usualRows = new int[batches.length];
+  }
+
+  private int[] alone(int node) {
+    if (singleNodes[node] == null) {
+      singleNodes[node] = new int[] {node};
+    }
+    return singleNodes[node];
   }
 
   void beginSlab(int lookups) {
@@ -106,7 +110,7 @@ final class SlabAsker {
     }
     Values values = ask.arguedLike() == null ? Values.NONE : arguments;
     int node = target.nodeSlot < 0 ? context.node() : (int) trigger.words()[target.nodeSlot];
-    int[] place = target.nodes != null ? target.nodes : singleNodes[node];
+    int[] place = target.nodes != null ? target.nodes : alone(node);
     Question question = slab.shapes.vocabulary.question(ask.query(), need);
     long hash =
         key.high() + 31 * (ask.query() + ((long) place[0] << Integer.SIZE)) + need.ordinal();
