@@ -54,11 +54,16 @@ final class LocalServers implements AutoCloseable {
   }
 
   LocalServers(Path folder, Settings settings, String rules) throws IOException {
-    Files.writeString(folder.resolve("topology.json"), "{\"nodes\": [\"a\", \"b\", \"c\"]}");
+    this(folder, settings, rules, List.of("a", "b", "c"));
+  }
+
+  LocalServers(Path folder, Settings settings, String rules, List<String> nodes) throws IOException {
+    Files.writeString(
+        folder.resolve("topology.json"), "{\"nodes\": [\"" + String.join("\", \"", nodes) + "\"]}");
     Files.writeString(folder.resolve("rules.obl"), rules);
     file = folder.resolve("deployment.json");
     DeploymentFile.write(
-        Placement.onThisMachine(".", List.of("a", "b", "c"), Set.of(), settings), file);
+        Placement.onThisMachine(".", nodes, Set.of(), settings), file);
     secrets = Secrets.of(deployment());
     secrets.certifyMissing(deployment().processes());
     token = secrets.tokens().issue(new Grant.Operator());

@@ -20,7 +20,8 @@ enum CallKind {
   SILENCE,
   CLOSE_WITNESS,
   SURVIVOR,
-  STREAM;
+  STREAM,
+  CONTROL_RELAY;
 
   private static final CallKind[] ALL = values();
 

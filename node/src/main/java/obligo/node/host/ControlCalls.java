@@ -55,12 +55,48 @@ final class ControlCalls {
    * @param cuts see {@link ControlState#cuts}
    */
   record Sighting(
-      ControlPosition position, String haltReason, List<LostProcess> lost, List<Long> cuts) {}
+      ControlPosition position, String haltReason, List<LostProcess> lost, List<Long> cuts) {
+    static Sighting parse(byte[] reply) {
+      var in = new ByteReader(reply);
+      ControlPosition reached = ControlPosition.read(in);
+      String haltReason = in.readText();
+      List<LostProcess> lost = new ArrayList<>();
+      for (int left = in.readCount(); left > 0; left--) {
+        lost.add(LostProcess.read(in));
+      }
+      List<Long> cuts = new ArrayList<>();
+      while (in.hasMore()) {
+        cuts.add(in.readVarint());
+      }
+      return new Sighting(reached, haltReason, lost, cuts);
+    }
+
+    byte[] toBytes() {
+      var out = new ByteWriter();
+      position.write(out);
+      out.writeText(haltReason);
+      out.writeVarint(lost.size());
+      lost.forEach(each -> each.write(out));
+      cuts.forEach(out::writeVarint);
+      return out.toByteArray();
+    }
+  }
+
+  /** Who may answer a look at the control log, in a cluster that has {@link ControlRelays}. */
+  enum Look {
+    /** A relay, from what it has seen in the last seconds. */
+    ROUTINE,
+    /** A seat, through a relay. */
+    FRESH,
+    /** A seat that has just called this process, and so has a link to it. */
+    DIRECT
+  }
 
   private final String self;
   private final Cluster cluster;
   private final List<String> seats;
   private final Transport transport;
+  private final ControlRelays relays;
   private final ProcessHealth health;
   private final AtomicInteger seatToCall;
   private volatile @Nullable ControlReplica replica;
@@ -70,6 +106,7 @@ final class ControlCalls {
     this.self = self;
     this.cluster = cluster;
     this.transport = transport;
+    relays = new ControlRelays(self, cluster.layout(), cluster.seats(), transport);
     seats = cluster.seats().roster().controlSeats();
     seatToCall = new AtomicInteger(Math.max(0, seats.indexOf(self)));
   }
@@ -85,6 +122,10 @@ final class ControlCalls {
     }
   }
 
+  ControlRelays relays() {
+    return relays;
+  }
+
   Optional<ControlReplica> replica() {
     return Optional.ofNullable(replica);
   }
@@ -96,6 +137,7 @@ final class ControlCalls {
       question.writeBool(false);
       question.writeBytes(report.toBytes());
       call(
+          transport,
           request(false, question.toByteArray()),
           /* isUrgent= */ true,
           seats.size(),
@@ -112,30 +154,22 @@ final class ControlCalls {
    * @param hasSeenHalt whether only a replica that is known to be level with its leader may answer.
    *     That is so anyway if the replica has halted
    */
-  void show(ControlPosition position, boolean hasSeenHalt, Consumer<Sighting> onSighting) {
+  void show(ControlPosition position, boolean hasSeenHalt, Look look, Consumer<Sighting> onSighting) {
     var question = new ByteWriter();
     question.writeBool(true);
     question.writeText(self);
     position.write(question);
     question.writeBool(hasSeenHalt);
     call(
+        switch (look) {
+          case ROUTINE -> relays.showing(position);
+          case FRESH -> relays.around(transport);
+          case DIRECT -> transport;
+        },
         request(false, question.toByteArray()),
         /* isUrgent= */ false,
         seats.size(),
-        reply -> {
-          var in = new ByteReader(reply);
-          ControlPosition reached = ControlPosition.read(in);
-          String haltReason = in.readText();
-          List<LostProcess> lost = new ArrayList<>();
-          for (int left = in.readCount(); left > 0; left--) {
-            lost.add(LostProcess.read(in));
-          }
-          List<Long> cuts = new ArrayList<>();
-          while (in.hasMore()) {
-            cuts.add(in.readVarint());
-          }
-          onSighting.accept(new Sighting(reached, haltReason, lost, cuts));
-        });
+        reply -> onSighting.accept(Sighting.parse(reply)));
   }
 
   /** Has the next call go to that process first, if it has a seat. */
@@ -163,13 +197,13 @@ final class ControlCalls {
     }
   }
 
-  private void call(byte[] request, boolean isUrgent, int seatsLeft, Consumer<byte[]> onReply) {
+  private void call(Transport way, byte[] request, boolean isUrgent, int seatsLeft, Consumer<byte[]> onReply) {
     int seat = seatToCall.get();
     String process = seats.get(seat);
     CompletableFuture<Void> answered =
         (process.equals(self)
                 ? serve(self, request)
-                : transport.call(process, ControlLog.GROUP, request))
+                : way.call(process, ControlLog.GROUP, request))
             .orTimeout(FORGET_MS, TimeUnit.MILLISECONDS)
             .thenAccept(onReply)
             .copy();
@@ -186,7 +220,7 @@ final class ControlCalls {
                   if (failure != null
                       && seatToCall.compareAndSet(seat, (seat + 1) % seats.size())
                       && seatsLeft > 1) {
-                    call(request, isUrgent, seatsLeft - 1, onReply);
+                    call(way, request, isUrgent, seatsLeft - 1, onReply);
                   }
                 });
   }
@@ -253,14 +287,9 @@ final class ControlCalls {
     private CompletableFuture<byte[]> replyFrom(
         ControlState state, String process, ControlPosition position) {
       if (state.contains(position) || state.haltReason().isPresent()) {
-        var out = new ByteWriter();
-        state.position().write(out);
-        out.writeText(state.haltReason().orElse(""));
-        List<LostProcess> lost = state.lostProcesses();
-        out.writeVarint(lost.size());
-        lost.forEach(each -> each.write(out));
-        state.cuts().forEach(out::writeVarint);
-        return CompletableFuture.completedFuture(out.toByteArray());
+        String haltReason = state.haltReason().orElse("");
+        return CompletableFuture.completedFuture(
+            new Sighting(state.position(), haltReason, state.lostProcesses(), state.cuts()).toBytes());
       }
       own.witnessed(process, position);
       return passOn()

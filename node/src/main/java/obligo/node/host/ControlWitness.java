@@ -1,5 +1,6 @@
 package obligo.node.host;
 
+import obligo.node.host.ControlCalls.Look;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
@@ -46,6 +47,7 @@ public final class ControlWitness implements AutoCloseable {
   private final ScheduledThreadPoolExecutor thread =
       new SerialThread(Thread.ofVirtual().name("control witness"));
   private final long startedNanos = System.nanoTime();
+  private final RecentSightings recent = new RecentSightings(() -> System.nanoTime() / 1_000_000);
   private final Path file;
   private final ControlCalls calls;
   private final LostProcesses lost;
@@ -80,6 +82,10 @@ public final class ControlWitness implements AutoCloseable {
             .isEmpty();
   }
 
+  RecentSightings recent() {
+    return recent;
+  }
+
   /** See {@link ControlState#cuts}. */
   long cutOf(int partition) {
     List<Long> known = cuts;
@@ -95,7 +101,7 @@ public final class ControlWitness implements AutoCloseable {
       return Optional.empty();
     }
     var noted = new CountDownLatch(1);
-    show(noted::countDown);
+    show(Look.FRESH, noted::countDown);
     if (noted.await(REFRESH_WAIT_MS, TimeUnit.MILLISECONDS)) {
       return haltReason();
     }
@@ -112,6 +118,7 @@ public final class ControlWitness implements AutoCloseable {
     var done = new CompletableFuture<Boolean>();
     calls.prefer(replica);
     show(
+        Look.DIRECT,
         () -> {
           if (seen.mark().index() >= position.mark().index() || !haltReason.isEmpty()) {
             done.complete(true);
@@ -146,17 +153,18 @@ public final class ControlWitness implements AutoCloseable {
   }
 
   private void look() {
-    show(() -> {});
-    var _ =
-        thread.schedule(
-            this::look, isAnswered ? LOOK_EVERY_MS : AT_FIRST_EVERY_MS, TimeUnit.MILLISECONDS);
+    show(recent.fresh().isPresent() ? Look.ROUTINE : Look.FRESH, () -> {});
+    // After a power cut, all of a large cluster would be in a hurry together.
+    int waitMs = isAnswered || calls.relays().areUsed() ? LOOK_EVERY_MS : AT_FIRST_EVERY_MS;
+    var _ = thread.schedule(this::look, waitMs, TimeUnit.MILLISECONDS);
   }
 
-  private void show(Runnable whenNoted) {
+  private void show(Look look, Runnable whenNoted) {
     boolean hasSeenHalt = !haltReason.isEmpty();
     calls.show(
         seen,
         hasSeenHalt,
+        look,
         sighting ->
             thread.execute(
                 () -> {
@@ -181,6 +189,7 @@ public final class ControlWitness implements AutoCloseable {
       seen = sighting.position();
       save();
     }
+    recent.note(sighting, seen);
     isAnswered = true;
     isSilent = false;
   }

@@ -246,10 +246,11 @@ public final class Host implements AutoCloseable {
     backups = new Backups(this, opened, folder, settings.reserveBytes());
     var _ = opened.unreadable().thenAccept(this::cannotRead);
     Transport callsAndSelf =
-        (process, group, request) ->
-            process.equals(name)
-                ? serve(name, request, opened, time)
-                : calls.call(process, group, request);
+        control.relays().around(
+            (process, group, request) ->
+                process.equals(name)
+                    ? serve(name, request, opened, time)
+                    : calls.call(process, group, request));
     calls.listen((caller, request) -> serve(caller, request, opened, time));
     silences.start();
     control.open(opened, deployment);
@@ -365,6 +366,11 @@ public final class Host implements AutoCloseable {
     return switch (CallKind.of(request)) {
       case REPLICA -> opened.serve(caller, request);
       case CONTROL -> control.serve(caller, request);
+      case CONTROL_RELAY ->
+          ownWitness == null
+              ? starting()
+              : control.relays().serve(
+                  caller, request, ownWitness.recent(), (origin, call) -> serve(origin, call, opened, time));
       case HANDOVER -> ownStandIns == null ? starting() : HandoverCalls.serve(request, ownStandIns);
       case CLOCK -> clockCalls.serve();
       case ROLL_CALL ->
