@@ -1,5 +1,8 @@
 package obligo.cli.operate;
 
+import static java.util.stream.Collectors.toSet;
+import java.util.Set;
+import java.util.ArrayList;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
@@ -39,11 +42,7 @@ record StatusText(ClusterStatus status, boolean all) {
     clocks(out);
     costly(out);
     journals(out);
-    status
-        .stopped()
-        .forEach(
-            (owner, why) ->
-                out.append("\nThe monitor of " + owner + " needs attention: " + why + ".\n"));
+    stopped(out);
     troubles(out);
     if (status.settled()) {
       out.append("\nEvery instance so far has its verdict in the log.\n");
@@ -55,28 +54,81 @@ record StatusText(ClusterStatus status, boolean all) {
     List<Member> members = status.processes();
     long up = members.stream().filter(Member::up).count();
     out.append(up + " of " + members.size() + " processes are up\n");
-    for (Member member : members) {
-      if (!member.up()) {
-        out.append("  " + member.name() + " on " + member.machine() + " does not answer\n");
-      }
-      member
-          .replicas()
-          .forEach(
-              (replica, phase) -> {
-                if (!phase.equals("leading") && !phase.equals("following")) {
-                  out.append(
-                      "  %s: its replica of %s is %s%n"
-                          .formatted(member.name(), replica, phase.replace('_', ' ')));
-                }
-              });
+    List<Member> down = members.stream().filter(it -> !it.up()).toList();
+    if (all || down.size() <= TROUBLES_OF_A_CAUSE) {
+      alike(out, members.stream().flatMap(StatusText::complaintsOf).toList());
+      return;
     }
+    Set<String> answering = members.stream().filter(Member::up).map(Member::machine).collect(toSet());
+    List<String> silent =
+        down.stream().map(Member::machine).filter(it -> !answering.contains(it)).distinct().toList();
+    if (!silent.isEmpty()) {
+      out.append("  machines on which no process answers: " + named(silent) + "\n");
+    }
+    alike(
+        out,
+        members.stream()
+            .filter(it -> answering.contains(it.machine()))
+            .flatMap(StatusText::complaintsOf)
+            .toList());
+  }
+
+  private static Stream<String> complaintsOf(Member member) {
+    if (!member.up()) {
+      return Stream.of(member.name() + " on " + member.machine() + " does not answer");
+    }
+    return member.replicas().entrySet().stream()
+        .filter(it -> !it.getValue().equals("leading") && !it.getValue().equals("following"))
+        .map(
+            it ->
+                "%s: its replica of %s is %s"
+                    .formatted(member.name(), it.getKey(), it.getValue().replace('_', ' ')));
+  }
+
+  /** The first few lines of one kind, and how many are left out. */
+  private void alike(StringBuilder out, List<String> lines) {
+    int shown = all ? lines.size() : Math.min(TROUBLES_OF_A_CAUSE, lines.size());
+    lines.subList(0, shown).forEach(line -> out.append("  " + line + "\n"));
+    if (shown < lines.size()) {
+      out.append("  and " + (lines.size() - shown) + " more like that; see --all\n");
+    }
+  }
+
+  private String named(List<String> names) {
+    int shown = all ? names.size() : Math.min(NODES_TO_SHOW, names.size());
+    return String.join(", ", names.subList(0, shown))
+        + (shown < names.size() ? ", and " + (names.size() - shown) + " more" : "");
   }
 
   private void partitions(StringBuilder out) {
     var leaderless = status.partitions().stream().filter(each -> each.ledBy() == null).toList();
     int count = status.partitions().size();
     out.append((count - leaderless.size()) + " of " + count + " partitions of the log are led\n");
-    leaderless.forEach(each -> out.append("  partition " + each.partition() + " has no leader\n"));
+    alike(out, leaderless.stream().map(it -> "partition " + it.partition() + " has no leader").toList());
+  }
+
+  /** Monitors that have stopped for one reason are named together. */
+  private void stopped(StringBuilder out) {
+    Map<String, List<String>> byReason = new LinkedHashMap<>();
+    status.stopped().forEach((owner, why) -> byReason.computeIfAbsent(why, _ -> new ArrayList<>()).add(owner));
+    paragraphs(
+        out,
+        byReason.entrySet().stream()
+            .map(
+                it ->
+                    (it.getValue().size() == 1
+                            ? "The monitor of %s needs attention: %s."
+                            : "The monitors of %s need attention: %s.")
+                        .formatted(named(it.getValue()), it.getKey()))
+            .toList());
+  }
+
+  private void paragraphs(StringBuilder out, List<String> texts) {
+    int shown = all ? texts.size() : Math.min(NEEDS_TO_SHOW, texts.size());
+    texts.subList(0, shown).forEach(text -> out.append("\n" + text + "\n"));
+    if (shown < texts.size()) {
+      out.append("So it is with " + (texts.size() - shown) + " more; see --all\n");
+    }
   }
 
   private void nodes(StringBuilder out) {
@@ -169,9 +221,7 @@ record StatusText(ClusterStatus status, boolean all) {
       out.append("\nNo ledger is sending, so no epoch ends and no deadline passes.\n");
       return;
     }
-    int shown = all ? silent.size() : Math.min(NODES_TO_SHOW, silent.size());
-    out.append("\nLedgers that are not sending: " + String.join(", ", silent.subList(0, shown)));
-    out.append(shown < silent.size() ? ", and " + (silent.size() - shown) + " more\n" : "\n");
+    out.append("\nLedgers that are not sending: " + named(silent) + "\n");
   }
 
   private void troubles(StringBuilder out) {
@@ -182,25 +232,21 @@ record StatusText(ClusterStatus status, boolean all) {
     if (!byCause.isEmpty()) {
       out.append("\nTroubles:\n");
     }
-    for (List<Trouble> alike : byCause.values()) {
-      int shown = all ? alike.size() : Math.min(TROUBLES_OF_A_CAUSE, alike.size());
-      alike
-          .subList(0, shown)
-          .forEach(it -> out.append("  " + it.subject() + ": " + it.detail() + "\n"));
-      if (shown < alike.size()) {
-        out.append("  and " + (alike.size() - shown) + " more like that; see --all\n");
-      }
+    for (List<Trouble> ofACause : byCause.values()) {
+      alike(out, ofACause.stream().map(it -> it.subject() + ": " + it.detail()).toList());
     }
   }
 
   private void clocks(StringBuilder out) {
-    for (Node node : status.nodes()) {
-      if (node.aheadEpochs() > 0) {
-        out.append(
-            "%nThe ledger of %s is %d epochs ahead of the others. Check its clock.%n"
-                .formatted(node.name(), node.aheadEpochs()));
-      }
-    }
+    paragraphs(
+        out,
+        status.nodes().stream()
+            .filter(node -> node.aheadEpochs() > 0)
+            .map(
+                node ->
+                    "The ledger of %s is %d epochs ahead of the others. Check its clock."
+                        .formatted(node.name(), node.aheadEpochs()))
+            .toList());
   }
 
   private void journals(StringBuilder out) {

@@ -1,5 +1,7 @@
 package obligo.cli.operate;
 
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -101,6 +103,28 @@ class StatusTextTest {
             false,
             List.of(assumes));
     return new Node(name, name, null, false, false, 0L, 0L, 0L, 0, Map.of(), false, source);
+  }
+
+  @Test
+  void theLossOfManyMachinesOfALargeClusterFitsOnOneScreen() {
+    List<Member> members =
+        IntStream.range(0, 4_000)
+            .mapToObj(
+                it ->
+                    new Member("n" + it, "m" + it / 20, "", it > 1_000, it > 1_000 ? Map.of("n0", "at_gate") : Map.of()))
+            .toList();
+    List<Partition> partitions =
+        IntStream.range(0, 80).mapToObj(it -> new Partition(it, null, null, null, null)).toList();
+    Map<String, String> stopped = new TreeMap<>();
+    members.forEach(member -> stopped.put(member.name(), "the control log does not answer"));
+    var status =
+        new ClusterStatus(false, members, List.of(), partitions, List.of(), stopped, List.of(), List.of());
+
+    assertThat(new StatusText(status, false).text())
+        .contains("machines on which no process answers: m0, m1, ", "m19, and 30 more\n")
+        .contains("n1000 on m50 does not answer", "and 3980 more need attention: the control log")
+        .hasLineCount(19);
+    assertThat(new StatusText(status, true).text()).contains("n999 on m49 does not answer");
   }
 
   @Test

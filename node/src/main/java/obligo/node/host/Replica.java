@@ -1,5 +1,6 @@
 package obligo.node.host;
 
+import obligo.node.report.LargestWaits;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Locale;
@@ -265,7 +266,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica, S
         monitor.unloggedMs(),
         monitor.openInstances(),
         monitor.logged(),
-        monitor.waits().stream()
+        new LargestWaits(cluster.layout().nodes()).of(monitor.waits().stream()
             .map(
                 wait ->
                     new ProcessReport.Wait(
@@ -273,7 +274,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica, S
                         cluster.offset().external(wait.answeredThrough()),
                         wait.instances(),
                         wait.isAtLeast()))
-            .toList(),
+            .toList()),
         monitor.costly(),
         knownFields(),
         sourceStatus().orElse(null),

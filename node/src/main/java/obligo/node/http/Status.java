@@ -31,6 +31,10 @@ import obligo.node.report.Turns;
 final class Status {
   private static final int PEERS_AT_ONCE = 64;
   private static final int TURN_MS = 200;
+
+  /** Even if all are silent, all have been asked after so many turns. */
+  private static final int MOST_TURNS = 12;
+
   private static final int MOST_DEPLOYMENT_BYTES = 4 << 20;
 
   /** Stands for the thread that asks one process, and so bounds their number. */
@@ -39,7 +43,7 @@ final class Status {
   private final Host host;
   private final Directory directory;
   private final Peers peers;
-  private final Turns turns = new Turns(PEERS_AT_ONCE, TURN_MS);
+  private final Turns turns;
   private final AnswerLimit censuses =
       new AnswerLimit(8, Duration.ZERO, "too many requests for the status are under way");
 
@@ -47,6 +51,8 @@ final class Status {
     this.host = host;
     this.directory = directory;
     this.peers = peers;
+    int processes = directory.deployment().processes().size();
+    turns = new Turns(Math.max(PEERS_AT_ONCE, processes / MOST_TURNS), TURN_MS);
   }
 
   void health(Request request) throws IOException {

@@ -45,6 +45,7 @@ public final class Census {
   private final Set<String> withUncounted = new HashSet<>();
   private final long present;
   private long newestEnded = -1;
+  private boolean areWaitsCut;
 
   public Census(Deployment deployment, List<ProcessReport> answers) {
     this.deployment = deployment;
@@ -71,6 +72,7 @@ public final class Census {
     if (position != null) {
       newestEnded = Math.max(newestEnded, position.epoch() - 1);
     }
+    areWaitsCut |= new LargestWaits(layout.nodes()).mayBeCut(lead.waits());
     for (ProcessReport.Wait wait : lead.waits()) {
       Map<String, Long> byRule = waiting.computeIfAbsent(wait.node(), _ -> new TreeMap<>());
       wait.instances().forEach((rule, count) -> byRule.merge(rule, count, Long::sum));
@@ -215,7 +217,7 @@ public final class Census {
         lead.map(this::behindEpochs).orElse(null),
         lead.map(this::aheadEpochs).orElse(0L),
         waiting.getOrDefault(name, Map.of()),
-        withUncounted.contains(name),
+        areWaitsCut || withUncounted.contains(name),
         lead.map(Lead::source).orElse(null));
   }
 

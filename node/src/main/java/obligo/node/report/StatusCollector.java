@@ -1,5 +1,6 @@
 package obligo.node.report;
 
+import java.util.ArrayList;
 import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
@@ -25,6 +26,9 @@ public final class StatusCollector {
 
   /** A proxy answers with what it has by then, so one silent process makes no others stale. */
   public static final int PROXY_MS = 700;
+
+  /** If more of a squad are missing, a proxy gets a second try. */
+  private static final int ASKED_DIRECTLY = 8;
 
   /** What a proxy answers. */
   public record Squad(List<ProcessReport> reports) {}
@@ -63,13 +67,31 @@ public final class StatusCollector {
   }
 
   private List<ProcessReport> throughProxy(List<ProcessSpec> squad) {
-    String proxy = Collections.min(squad.reversed(), comparing(ProcessSpec::busy)).name();
-    List<String> members = namesOf(squad);
-    List<ProcessReport> brought =
-        caller.squad(proxy, members).map(Squad::reports).orElse(List.of());
-    Set<String> present = brought.stream().map(ProcessReport::name).collect(toSet());
-    List<ProcessReport> others = directly(members.stream().filter(name -> !present.contains(name)));
-    return Stream.concat(brought.stream(), others.stream()).toList();
+    ProcessSpec proxy = quietestOf(squad);
+    List<ProcessReport> reports = new ArrayList<>(broughtBy(proxy, squad));
+    List<ProcessSpec> missing = missing(squad, reports);
+    if (missing.size() > ASKED_DIRECTLY) {
+      // A proxy that answered was still shaking hands, and has its connections by now.
+      List<ProcessSpec> elsewhere =
+          squad.stream().filter(it -> !it.machine().equals(proxy.machine())).toList();
+      boolean isAnotherBetter = reports.isEmpty() && !elsewhere.isEmpty();
+      reports.addAll(broughtBy(isAnotherBetter ? quietestOf(elsewhere) : proxy, missing));
+    }
+    reports.addAll(directly(namesOf(missing(squad, reports)).stream()));
+    return reports;
+  }
+
+  private static ProcessSpec quietestOf(List<ProcessSpec> processes) {
+    return Collections.min(processes.reversed(), comparing(ProcessSpec::busy));
+  }
+
+  private List<ProcessReport> broughtBy(ProcessSpec proxy, List<ProcessSpec> members) {
+    return caller.squad(proxy.name(), namesOf(members)).map(Squad::reports).orElse(List.of());
+  }
+
+  private static List<ProcessSpec> missing(List<ProcessSpec> squad, List<ProcessReport> reports) {
+    Set<String> present = reports.stream().map(ProcessReport::name).collect(toSet());
+    return squad.stream().filter(it -> !present.contains(it.name())).toList();
   }
 
   private List<ProcessReport> directly(Stream<String> processes) {

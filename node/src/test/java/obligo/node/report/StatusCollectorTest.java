@@ -38,6 +38,21 @@ class StatusCollectorTest {
   }
 
   @Test
+  void aProxyThatIsSlowAtFirstGetsASecondTryBeforeItsSquadIsAskedDirectly() {
+    Set<String> warm = ConcurrentHashMap.newKeySet();
+    var cold =
+        new Network() {
+          @Override
+          public Optional<StatusCollector.Squad> squad(String proxy, List<String> members) {
+            return super.squad(proxy, warm.add(proxy) ? members.subList(0, 10) : members);
+          }
+        };
+
+    assertThat(new StatusCollector(cold).of(PROCESSES)).hasSameSizeAs(PROCESSES);
+    assertThat(called).hasSize(16);
+  }
+
+  @Test
   void aProxyDoesNotWaitForASilentProcess() {
     var never = new CompletableFuture<Optional<ProcessReport>>();
     StatusCollector proxy =
