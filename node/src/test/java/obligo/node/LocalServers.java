@@ -57,13 +57,13 @@ final class LocalServers implements AutoCloseable {
     this(folder, settings, rules, List.of("a", "b", "c"));
   }
 
-  LocalServers(Path folder, Settings settings, String rules, List<String> nodes) throws IOException {
+  LocalServers(Path folder, Settings settings, String rules, List<String> nodes)
+      throws IOException {
     Files.writeString(
         folder.resolve("topology.json"), "{\"nodes\": [\"" + String.join("\", \"", nodes) + "\"]}");
     Files.writeString(folder.resolve("rules.obl"), rules);
     file = folder.resolve("deployment.json");
-    DeploymentFile.write(
-        Placement.onThisMachine(".", nodes, Set.of(), settings), file);
+    DeploymentFile.write(Placement.onThisMachine(".", nodes, Set.of(), settings), file);
     secrets = Secrets.of(deployment());
     secrets.certifyMissing(deployment().processes());
     token = secrets.tokens().issue(new Grant.Operator());

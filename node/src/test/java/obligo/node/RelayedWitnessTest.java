@@ -33,7 +33,14 @@ class RelayedWitnessTest {
       Await.until(
           "the control log has the close",
           () ->
-              !cluster.server("log-0").host().controlLog().orElseThrow().state().endsOf(2).isEmpty());
+              !cluster
+                  .server("log-0")
+                  .host()
+                  .controlLog()
+                  .orElseThrow()
+                  .state()
+                  .endsOf(2)
+                  .isEmpty());
       Path data = Path.of(cluster.deployment().process("a").data());
       Await.until(
           "a node has seen the control log",

@@ -25,6 +25,7 @@ import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Deployment;
 import obligo.node.report.BackupReply;
 import obligo.node.security.Secrets;
+import obligo.storage.Parallel;
 
 /** Copies a running cluster into a {@link BackupFolder}, whose lock the caller holds. */
 final class Backup {

@@ -13,6 +13,7 @@ import obligo.cli.backup.Manifest.Entry;
 import obligo.formats.Folders;
 import obligo.model.BadInput;
 import obligo.storage.GroupImage;
+import obligo.storage.Parallel;
 
 /**
  * Reads a whole backup. A file may have been damaged before it was copied, so each group's files

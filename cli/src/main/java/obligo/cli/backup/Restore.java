@@ -35,6 +35,7 @@ import obligo.node.security.Secrets;
 import obligo.sources.Sources;
 import obligo.storage.ControlImage;
 import obligo.storage.ControlLog;
+import obligo.storage.Parallel;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 

@@ -1,17 +1,17 @@
 package obligo.cli.operate;
 
-import static java.util.stream.Collectors.toSet;
-import java.util.Set;
-import java.util.ArrayList;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -59,9 +59,14 @@ record StatusText(ClusterStatus status, boolean all) {
       alike(out, members.stream().flatMap(StatusText::complaintsOf).toList());
       return;
     }
-    Set<String> answering = members.stream().filter(Member::up).map(Member::machine).collect(toSet());
+    Set<String> answering =
+        members.stream().filter(Member::up).map(Member::machine).collect(toSet());
     List<String> silent =
-        down.stream().map(Member::machine).filter(it -> !answering.contains(it)).distinct().toList();
+        down.stream()
+            .map(Member::machine)
+            .filter(it -> !answering.contains(it))
+            .distinct()
+            .toList();
     if (!silent.isEmpty()) {
       out.append("  machines on which no process answers: " + named(silent) + "\n");
     }
@@ -104,13 +109,17 @@ record StatusText(ClusterStatus status, boolean all) {
     var leaderless = status.partitions().stream().filter(each -> each.ledBy() == null).toList();
     int count = status.partitions().size();
     out.append((count - leaderless.size()) + " of " + count + " partitions of the log are led\n");
-    alike(out, leaderless.stream().map(it -> "partition " + it.partition() + " has no leader").toList());
+    alike(
+        out,
+        leaderless.stream().map(it -> "partition " + it.partition() + " has no leader").toList());
   }
 
   /** Monitors that have stopped for one reason are named together. */
   private void stopped(StringBuilder out) {
     Map<String, List<String>> byReason = new LinkedHashMap<>();
-    status.stopped().forEach((owner, why) -> byReason.computeIfAbsent(why, _ -> new ArrayList<>()).add(owner));
+    status
+        .stopped()
+        .forEach((owner, why) -> byReason.computeIfAbsent(why, _ -> new ArrayList<>()).add(owner));
     paragraphs(
         out,
         byReason.entrySet().stream()

@@ -1,11 +1,11 @@
 package obligo.cli.operate;
 
-import java.util.TreeMap;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import obligo.model.Position;
 import obligo.node.report.ClusterStatus;
 import obligo.node.report.ClusterStatus.Member;
@@ -111,14 +111,20 @@ class StatusTextTest {
         IntStream.range(0, 4_000)
             .mapToObj(
                 it ->
-                    new Member("n" + it, "m" + it / 20, "", it > 1_000, it > 1_000 ? Map.of("n0", "at_gate") : Map.of()))
+                    new Member(
+                        "n" + it,
+                        "m" + it / 20,
+                        "",
+                        it > 1_000,
+                        it > 1_000 ? Map.of("n0", "at_gate") : Map.of()))
             .toList();
     List<Partition> partitions =
         IntStream.range(0, 80).mapToObj(it -> new Partition(it, null, null, null, null)).toList();
     Map<String, String> stopped = new TreeMap<>();
     members.forEach(member -> stopped.put(member.name(), "the control log does not answer"));
     var status =
-        new ClusterStatus(false, members, List.of(), partitions, List.of(), stopped, List.of(), List.of());
+        new ClusterStatus(
+            false, members, List.of(), partitions, List.of(), stopped, List.of(), List.of());
 
     assertThat(new StatusText(status, false).text())
         .contains("machines on which no process answers: m0, m1, ", "m19, and 30 more\n")

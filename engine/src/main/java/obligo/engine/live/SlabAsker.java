@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import obligo.engine.owner.SharedRows;
 import obligo.engine.shapes.Ask;
 import obligo.model.Event;

@@ -1,16 +1,34 @@
 package obligo.node.baseline;
 
+import java.lang.ref.WeakReference;
 import java.util.BitSet;
 import obligo.language.Formula;
 import obligo.language.Rule;
 import obligo.language.RuleSet;
 import obligo.language.Trigger;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the event types that some rule mentions, by name or through a state. */
 final class Mentions {
+  private record Found(WeakReference<RuleSet> rules, BitSet types) {}
+
+  /** A collector is made for each of thousands of nodes, and all have the same rules. */
+  private static volatile @Nullable Found last;
+
   private Mentions() {}
 
+  /** The caller must not change it. */
+  @SuppressWarnings("ReferenceEquality") // To compare the rules would cost as much as a search.
   static BitSet of(RuleSet rules) {
+    Found found = last;
+    if (found == null || found.rules.get() != rules) {
+      found = new Found(new WeakReference<>(rules), search(rules));
+      last = found;
+    }
+    return found.types;
+  }
+
+  private static BitSet search(RuleSet rules) {
     BitSet types = new BitSet();
     for (Rule rule : rules.rules()) {
       if (rule.trigger() instanceof Trigger.OnEvent trigger) {

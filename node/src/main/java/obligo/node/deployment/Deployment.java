@@ -35,6 +35,10 @@ public record Deployment(
     List<Partition> partitions,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Node> addedNodes,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> controlSeats) {
+  public Deployment {
+    processes = ProcessList.of(processes);
+  }
+
   /** That of a new cluster. */
   public Deployment(
       String rules,
@@ -144,9 +148,8 @@ public record Deployment(
   }
 
   public ProcessSpec process(String name) {
-    return processes.stream()
-        .filter(process -> process.name().equals(name))
-        .findFirst()
+    return ProcessList.of(processes)
+        .named(name)
         .orElseThrow(() -> new BadInput("the deployment has no process named " + name));
   }
 

@@ -1,6 +1,8 @@
 package obligo.node.deployment;
 
 import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingInt;
+import static java.util.stream.Collectors.groupingBy;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -8,6 +10,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import obligo.node.deployment.Deployment.Role;
 import obligo.node.deployment.Settings.JournalMode;
 
@@ -16,17 +22,35 @@ import obligo.node.deployment.Settings.JournalMode;
  * copies to only two others, and whoever takes over from a busy node is sized for it.
  */
 final class Journals {
-  private final List<ProcessSpec> processes;
   private final boolean spansSites;
   private final Map<String, List<String>> seats = new HashMap<>();
   private final Map<String, Integer> replicas = new HashMap<>();
   private final Map<String, Integer> unseatedOnMachine = new HashMap<>();
+  private final Map<String, Integer> places = new HashMap<>();
+
+  /** Processes of one kind differ only in their machines, and in how many replicas they hold. */
+  private record Kind(String site, Role role, boolean busy) {
+    static Kind of(ProcessSpec process) {
+      return new Kind(process.site(), process.role(), process.busy());
+    }
+  }
+
+  /** Of each kind, the best first. A process must be taken out while its counts change. */
+  private final Map<Kind, SortedSet<ProcessSpec>> byKind = new HashMap<>();
+
+  private final Map<String, List<ProcessSpec>> byMachine;
+  private final Comparator<ProcessSpec> byLoad =
+      comparingInt((ProcessSpec it) -> replicas.getOrDefault(it.name(), 0))
+          .thenComparingInt(it -> -unseatedOnMachine.getOrDefault(it.machine(), 0))
+          .thenComparingInt(it -> places.getOrDefault(it.name(), 0));
 
   Journals(List<ProcessSpec> processes, JournalMode mode) {
-    this.processes = processes;
+    byMachine = processes.stream().collect(groupingBy(ProcessSpec::machine));
+    processes.forEach(process -> places.put(process.name(), places.size()));
     spansSites = mode == JournalMode.SITES;
     List<ProcessSpec> nodes = processes.stream().filter(this::isUnseated).toList();
     nodes.forEach(node -> unseatedOnMachine.merge(node.machine(), 1, Integer::sum));
+    processes.forEach(process -> kindOf(process).add(process));
     for (ProcessSpec node : nodes.stream().sorted(comparing(node -> !node.busy())).toList()) {
       if (isUnseated(node)) {
         seatTogether(companyFor(node, mode.seats()));
@@ -44,20 +68,30 @@ final class Journals {
 
   private List<ProcessSpec> companyFor(ProcessSpec node, int size) {
     List<ProcessSpec> company = new ArrayList<>(List.of(node));
+    Predicate<ProcessSpec> sharesAMachine =
+        other -> company.stream().anyMatch(seated -> seated.machine().equals(other.machine()));
     Comparator<ProcessSpec> best =
-        comparing(
-                (ProcessSpec other) ->
-                    company.stream().anyMatch(seated -> seated.machine().equals(other.machine())))
+        comparing(sharesAMachine::test)
             .thenComparing(bySite(company, spansSites))
             .thenComparing(other -> other.role() != Role.NODE)
             .thenComparing(other -> other.busy() != node.busy())
-            .thenComparingInt(other -> replicas.getOrDefault(other.name(), 0))
-            .thenComparingInt(other -> -unseatedOnMachine.getOrDefault(other.machine(), 0));
+            .thenComparing(byLoad);
     while (company.size() < size) {
       company.add(
-          processes.stream().filter(other -> !company.contains(other)).min(best).orElseThrow());
+          firstOfEachKind(sharesAMachine.negate())
+              .min(best)
+              .or(() -> firstOfEachKind(other -> !company.contains(other)).min(best))
+              .orElseThrow());
     }
     return company;
+  }
+
+  private Stream<ProcessSpec> firstOfEachKind(Predicate<ProcessSpec> fits) {
+    return byKind.values().stream().flatMap(kind -> kind.stream().filter(fits).limit(1));
+  }
+
+  private SortedSet<ProcessSpec> kindOf(ProcessSpec process) {
+    return byKind.computeIfAbsent(Kind.of(process), _ -> new TreeSet<>(byLoad));
   }
 
   /**
@@ -73,6 +107,11 @@ final class Journals {
   private void seatTogether(List<ProcessSpec> company) {
     ProcessSpec first = company.getFirst();
     List<String> order = new ArrayList<>(company.stream().map(ProcessSpec::name).toList());
+    List<ProcessSpec> neighbours =
+        company.stream()
+            .flatMap(it -> byMachine.getOrDefault(it.machine(), List.of()).stream())
+            .toList();
+    neighbours.forEach(process -> kindOf(process).remove(process));
     for (ProcessSpec member : company) {
       if (isUnseated(member) && (spansSites || member.site().equals(first.site()))) {
         seats.put(member.name(), List.copyOf(order));
@@ -81,5 +120,6 @@ final class Journals {
       }
       order.add(order.removeFirst());
     }
+    neighbours.forEach(process -> kindOf(process).add(process));
   }
 }

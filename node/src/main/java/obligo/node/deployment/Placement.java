@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingInt;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -301,12 +302,12 @@ public final class Placement {
   }
 
   private String unusedLogName() {
-    for (int number = 0; ; number++) {
-      String name = "log-" + number;
-      if (processes.stream().noneMatch(process -> process.name().equals(name))) {
-        return name;
-      }
-    }
+    Set<String> used = processes.stream().map(ProcessSpec::name).collect(toSet());
+    return IntStream.iterate(0, number -> number + 1)
+        .mapToObj(number -> "log-" + number)
+        .filter(name -> !used.contains(name))
+        .findFirst()
+        .orElseThrow();
   }
 
   private void add(String name, Role role, Machine machine, boolean busy) {

@@ -10,15 +10,18 @@ import obligo.transport.Address;
 public record WeakJournals(Deployment deployment) {
   public List<String> warnings() {
     boolean spansSites = deployment.settings().journal() == Settings.JournalMode.SITES;
+    boolean hasMachines = hasThree(ProcessSpec::machine);
+    boolean hasSites = hasThree(ProcessSpec::site);
     List<String> warnings = new ArrayList<>();
     for (List<String> seats : Seats.ofJournals(deployment)) {
       ProcessSpec own = deployment.process(seats.getFirst());
       placeOfMost(seats, ProcessSpec::machine)
+          .filter(_ -> hasMachines)
           .map(machine -> "on the machine " + machine)
           .or(
               () ->
                   placeOfMost(seats, ProcessSpec::site)
-                      .filter(site -> spansSites || !site.equals(own.site()))
+                      .filter(site -> hasSites && (spansSites || !site.equals(own.site())))
                       .map(site -> "in the site " + site))
           .ifPresent(
               place ->
@@ -29,10 +32,11 @@ public record WeakJournals(Deployment deployment) {
     return warnings;
   }
 
+  private boolean hasThree(Function<ProcessSpec, String> place) {
+    return deployment.processes().stream().map(place).distinct().count() >= Address.REPLICAS;
+  }
+
   private Optional<String> placeOfMost(List<String> seats, Function<ProcessSpec, String> place) {
-    if (deployment.processes().stream().map(place).distinct().count() < Address.REPLICAS) {
-      return Optional.empty();
-    }
     return SiteLoss.placeOfMost(seats, deployment, place).filter(_ -> seats.size() > 1);
   }
 }

@@ -154,7 +154,8 @@ final class ControlCalls {
    * @param hasSeenHalt whether only a replica that is known to be level with its leader may answer.
    *     That is so anyway if the replica has halted
    */
-  void show(ControlPosition position, boolean hasSeenHalt, Look look, Consumer<Sighting> onSighting) {
+  void show(
+      ControlPosition position, boolean hasSeenHalt, Look look, Consumer<Sighting> onSighting) {
     var question = new ByteWriter();
     question.writeBool(true);
     question.writeText(self);
@@ -197,13 +198,12 @@ final class ControlCalls {
     }
   }
 
-  private void call(Transport way, byte[] request, boolean isUrgent, int seatsLeft, Consumer<byte[]> onReply) {
+  private void call(
+      Transport way, byte[] request, boolean isUrgent, int seatsLeft, Consumer<byte[]> onReply) {
     int seat = seatToCall.get();
     String process = seats.get(seat);
     CompletableFuture<Void> answered =
-        (process.equals(self)
-                ? serve(self, request)
-                : way.call(process, ControlLog.GROUP, request))
+        (process.equals(self) ? serve(self, request) : way.call(process, ControlLog.GROUP, request))
             .orTimeout(FORGET_MS, TimeUnit.MILLISECONDS)
             .thenAccept(onReply)
             .copy();
@@ -289,7 +289,8 @@ final class ControlCalls {
       if (state.contains(position) || state.haltReason().isPresent()) {
         String haltReason = state.haltReason().orElse("");
         return CompletableFuture.completedFuture(
-            new Sighting(state.position(), haltReason, state.lostProcesses(), state.cuts()).toBytes());
+            new Sighting(state.position(), haltReason, state.lostProcesses(), state.cuts())
+                .toBytes());
       }
       own.witnessed(process, position);
       return passOn()

@@ -1,6 +1,5 @@
 package obligo.node.host;
 
-import obligo.node.host.ControlCalls.Look;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
@@ -19,6 +18,7 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.DurableFiles;
 import obligo.formats.Sha256;
+import obligo.node.host.ControlCalls.Look;
 import obligo.storage.SerialThread;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -246,11 +246,13 @@ public final class Host implements AutoCloseable {
     backups = new Backups(this, opened, folder, settings.reserveBytes());
     var _ = opened.unreadable().thenAccept(this::cannotRead);
     Transport callsAndSelf =
-        control.relays().around(
-            (process, group, request) ->
-                process.equals(name)
-                    ? serve(name, request, opened, time)
-                    : calls.call(process, group, request));
+        control
+            .relays()
+            .around(
+                (process, group, request) ->
+                    process.equals(name)
+                        ? serve(name, request, opened, time)
+                        : calls.call(process, group, request));
     calls.listen((caller, request) -> serve(caller, request, opened, time));
     silences.start();
     control.open(opened, deployment);
@@ -369,8 +371,13 @@ public final class Host implements AutoCloseable {
       case CONTROL_RELAY ->
           ownWitness == null
               ? starting()
-              : control.relays().serve(
-                  caller, request, ownWitness.recent(), (origin, call) -> serve(origin, call, opened, time));
+              : control
+                  .relays()
+                  .serve(
+                      caller,
+                      request,
+                      ownWitness.recent(),
+                      (origin, call) -> serve(origin, call, opened, time));
       case HANDOVER -> ownStandIns == null ? starting() : HandoverCalls.serve(request, ownStandIns);
       case CLOCK -> clockCalls.serve();
       case ROLL_CALL ->

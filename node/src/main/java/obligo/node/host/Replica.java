@@ -1,6 +1,5 @@
 package obligo.node.host;
 
-import obligo.node.report.LargestWaits;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Locale;
@@ -18,6 +17,7 @@ import obligo.language.Rulebook;
 import obligo.model.Epochs;
 import obligo.model.Position;
 import obligo.node.deployment.Cluster;
+import obligo.node.report.LargestWaits;
 import obligo.node.report.ObligationCounter;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.ProcessReport.Lead;
@@ -266,15 +266,17 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica, S
         monitor.unloggedMs(),
         monitor.openInstances(),
         monitor.logged(),
-        new LargestWaits(cluster.layout().nodes()).of(monitor.waits().stream()
-            .map(
-                wait ->
-                    new ProcessReport.Wait(
-                        cluster.nameOf(wait.node()),
-                        cluster.offset().external(wait.answeredThrough()),
-                        wait.instances(),
-                        wait.isAtLeast()))
-            .toList()),
+        new LargestWaits(cluster.layout().nodes())
+            .of(
+                monitor.waits().stream()
+                    .map(
+                        wait ->
+                            new ProcessReport.Wait(
+                                cluster.nameOf(wait.node()),
+                                cluster.offset().external(wait.answeredThrough()),
+                                wait.instances(),
+                                wait.isAtLeast()))
+                    .toList()),
         monitor.costly(),
         knownFields(),
         sourceStatus().orElse(null),

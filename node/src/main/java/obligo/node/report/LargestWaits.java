@@ -41,13 +41,17 @@ public record LargestWaits(int nodes) {
                     .map(rule -> new Count(wait.node(), rule.getKey(), rule.getValue())))
         .sorted(comparingLong(Count::instances).reversed())
         .limit(most())
-        .forEach(it -> kept.computeIfAbsent(it.node, _ -> new TreeMap<>()).put(it.rule, it.instances));
+        .forEach(
+            it -> kept.computeIfAbsent(it.node, _ -> new TreeMap<>()).put(it.rule, it.instances));
     return waits.stream()
         .filter(wait -> kept.containsKey(wait.node()))
         .map(
             wait ->
                 new Wait(
-                    wait.node(), wait.answeredThrough(), kept.getOrDefault(wait.node(), Map.of()), true))
+                    wait.node(),
+                    wait.answeredThrough(),
+                    kept.getOrDefault(wait.node(), Map.of()),
+                    true))
         .toList();
   }
 }

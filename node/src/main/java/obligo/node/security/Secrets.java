@@ -1,17 +1,18 @@
 package obligo.node.security;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateParsingException;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.formats.DurableFiles;
 import obligo.formats.Revocations;
@@ -19,6 +20,7 @@ import obligo.formats.Trust;
 import obligo.model.BadInput;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.ProcessSpec;
+import obligo.storage.Parallel;
 
 /**
  * A deployment's folder of secrets. A process needs the authority's certificate, its own identity
@@ -137,18 +139,31 @@ public record Secrets(Path folder) {
     if (processes.isEmpty()) {
       return;
     }
+    try {
+      issueAndSave(processes);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("not all certificates were made");
+    }
+  }
+
+  private void issueAndSave(List<ProcessSpec> processes) throws IOException, InterruptedException {
     Authority authority = Authority.openOrCreate(this);
     Revocations revoked = Revocations.read(revoked());
-    List<Authority.Issued> issued = new ArrayList<>();
-    for (ProcessSpec process : processes) {
-      issued.add(authority.issue(process, revoked));
-    }
+    List<Authority.Issued> issued =
+        Parallel.map(processes, process -> authority.issue(process, revoked));
     var list = new RevocationList(this);
     list.record(issued.stream().map(Authority.Issued::certificate).collect(Collectors.joining()));
-    for (int at = 0; at < issued.size(); at++) {
-      Authority.Issued its = issued.get(at);
-      DurableFiles.replaceSecret(identity(processes.get(at).name()), its.key() + its.certificate());
-    }
+    var _ =
+        Parallel.map(
+            IntStream.range(0, issued.size()).boxed().toList(),
+            at -> save(processes.get(at), issued.get(at)));
     list.publish();
+  }
+
+  private Path save(ProcessSpec process, Authority.Issued its) throws IOException {
+    Path file = identity(process.name());
+    DurableFiles.replaceSecret(file, its.key() + its.certificate());
+    return file;
   }
 }

@@ -69,7 +69,8 @@ class ControlRelaysTest {
 
     ControlRelays at(String name) {
       return processes.computeIfAbsent(
-          name, _ -> new ControlRelays(name, layout, seats, (to, _, call) -> carry(name, to, call)));
+          name,
+          _ -> new ControlRelays(name, layout, seats, (to, _, call) -> carry(name, to, call)));
     }
 
     CompletableFuture<byte[]> carry(String from, String to, byte[] request) {
@@ -88,7 +89,10 @@ class ControlRelaysTest {
     }
 
     CompletableFuture<Sighting> look(String node, ControlPosition position) {
-      return at(node).showing(position).call(seat, 0, of(CallKind.CONTROL)).thenApply(Sighting::parse);
+      return at(node)
+          .showing(position)
+          .call(seat, 0, of(CallKind.CONTROL))
+          .thenApply(Sighting::parse);
     }
   }
 
@@ -108,7 +112,9 @@ class ControlRelaysTest {
 
     for (String node : network.nodes) {
       var _ =
-          network.at(node).around((_, _, _) -> failedFuture(new IOException("not relayed")))
+          network
+              .at(node)
+              .around((_, _, _) -> failedFuture(new IOException("not relayed")))
               .call(network.seat, 0, of(CallKind.JOURNAL_ENDS))
               .join();
     }
@@ -159,7 +165,12 @@ class ControlRelaysTest {
   @Test
   void nobodyRelaysForAStrangerOrRelaysOtherCalls() {
     var network = new Network(400);
-    var forger = new ControlRelays("n7", network.layout, network.seats, (_, _, call) -> network.carry("n8", network.seat, call));
+    var forger =
+        new ControlRelays(
+            "n7",
+            network.layout,
+            network.seats,
+            (_, _, call) -> network.carry("n8", network.seat, call));
 
     assertThat(forger.showing(OTHER).call(network.seat, 0, of(CallKind.CONTROL)))
         .isCompletedExceptionally();

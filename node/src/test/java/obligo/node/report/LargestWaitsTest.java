@@ -26,6 +26,7 @@ class LargestWaitsTest {
 
   @Test
   void aFewCountsAreReportedWhole() {
-    assertThat(new LargestWaits(4_000).of(FOR_A_SITE.subList(0, 24))).isEqualTo(FOR_A_SITE.subList(0, 24));
+    assertThat(new LargestWaits(4_000).of(FOR_A_SITE.subList(0, 24)))
+        .isEqualTo(FOR_A_SITE.subList(0, 24));
   }
 }

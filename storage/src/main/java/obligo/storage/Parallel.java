@@ -1,4 +1,4 @@
-package obligo.cli.backup;
+package obligo.storage;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -9,18 +9,18 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /** Does work that waits for disks and the network on a few threads. The first failure ends it. */
-final class Parallel {
+public final class Parallel {
   private static final int THREADS = 8;
 
   @FunctionalInterface
-  interface Work<T, R> {
+  public interface Work<T, R> {
     R on(T item) throws IOException, InterruptedException;
   }
 
   private Parallel() {}
 
   /** The results are in the order of the items. */
-  static <T, R> List<R> map(List<T> items, Work<T, R> work)
+  public static <T, R> List<R> map(List<T> items, Work<T, R> work)
       throws IOException, InterruptedException {
     try (var threads = Executors.newFixedThreadPool(THREADS)) {
       var finished = new ExecutorCompletionService<R>(threads);
