@@ -30,9 +30,24 @@ Suppose that the lost log had a verdict for a row. An owner gives one for four r
 
 A close is a gap without end, and decides windows that lie wholly ahead. So a gap in the last epoch counts for those too. From then on the shelf lets one verdict through, as it always does.
 
-The old machines of a partition may only have been cut off. If an owner still heard them, they could log a verdict by later events. So there is no `readThrough` unless every process had the newest deployment file, which shuts them out, before the nodes were asked.
+The old machines of a partition may only have been cut off. If an owner still heard them, they could log a verdict by later events. So if any partition has had other machines, every process must have the newest deployment file, which shuts them out, before the nodes are asked.
 
 This assumes that no journal which was lost as well, and is then sent again, had been beyond both the cut and every other node. That is the case in which [nothing bounds what was judged](what-storage-must-assume.md#all-copies-are-gone).
+
+## When somebody does not answer
+
+At first one silent process cost every instance its verdict, for good and with no word from the command. So did any site that was recorded as lost, since a stand-in does not run while its partition has halted.
+
+| option | why or why not |
+| --- | --- |
+| go by the nodes that answer | a silent one may have been ahead of them, and a row that it had decided would get a second verdict |
+| go on at once, and record `readThrough` later | rows that are decided meanwhile are retracted, unless they wait. Waiting needs a bound for each node in the control log, the lease and the rows |
+| **need fewer answers, and wait for those** | chosen, and the only one that was built. A silent node costs time and no verdict |
+
+A process is needed only if there are old machines to shut out. A node is answered for by whichever replica leads it. One that is lost with its site has ended no epoch that anybody will read again, but for those of a surviving copy, which the control log's leader now asks. Its later epochs are a gap, and `readThrough` reaches the first of them, so a row that they may have decided is retracted.
+If an answer is still missing, the partition stays halted and the command names whom it waits for. Journals accept their own losses meanwhile, since that may be what keeps a node silent.
+
+`LostSiteTest.anOpenInstanceOutlivesItsPartitionThoughANodeIsAway` has a silent node, a silent process and a lost site.
 
 ## What is still given up
 
@@ -40,7 +55,7 @@ This assumes that no journal which was lost as well, and is then sent again, had
 - One that reads a gap or an unknown state, even if the gap is older than the loss. A row cannot tell a ledger's gap from a trimmed journal.
 - One of a late trigger that had no row yet.
 - One whose rule is abandoned while it is in doubt, or whose store is lost later, if the journals have dropped what it read. It then gets no verdict, where another would be `undecided`.
-- All of them, if a process or a node does not answer `accept-loss`, or the control log was lost too.
+- All of them, if the control log was lost too, or the operator says `--give-up`.
 
 **Cost.** A row in doubt waits until all its nodes have reached `readThrough`, even if one of them decides it later by itself. If the store was never used, the whole journal's lasting instances are judged again.
 

@@ -71,4 +71,14 @@ What a stand-in hears for stored instances is only on its own disk. The next sta
 
 To keep those journals would undo what `lose-site` is for. The first option above would close it. So might a smaller design, which has not been built: the stand-in sends each commit to the survivor, which appends it to its log as a late entry of the dead leader's term. Any election then refuses further ones.
 That fails if the survivor's term is already later than its last entry. The successor would also start with a store that is ahead of its journal, which no monitor allows for today.
+
+These were weighed later, by reasoning, and none was built:
+
+| option | why not |
+| --- | --- |
+| The survivor keeps the stand-in's commits in files, and a successor replays them once it has saved the stand-in's gap | Each prefix is a sound store, so it is safe. But nothing trims those files, and a lost node goes on storing the obligations that others ask of it. Late entries in its log would grow in the same way |
+| The survivor keeps only the rows that have changed | That is bounded, but it cannot be applied in one commit. A store that has half of it is wrong, and not merely old |
+| Each settler notes whether an obligation has ever matched, and vouches for silence without its journal | It leaves out instances that have matches, steps that the stand-in asked, and groups with keepers |
+
+So only a survivor that leads alone would close it whole.
 A way round: replace the site's machines soon, and leave out `lose-site`.

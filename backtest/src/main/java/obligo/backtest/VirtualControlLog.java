@@ -13,6 +13,7 @@ import obligo.control.ControlServer;
 import obligo.control.ControlState;
 import obligo.control.JournalEnd;
 import obligo.control.LossAcceptance;
+import obligo.control.LossSurvey;
 import obligo.control.PartitionReport;
 import obligo.control.Proposal;
 import obligo.control.Roster;
@@ -108,8 +109,8 @@ public final class VirtualControlLog {
     var request =
         new LossAcceptance(
             AcceptedLoss.stampAt(UNIX_SECONDS_AT_THE_START + time.nowMs() / 1_000),
-            OptionalLong.of(present),
-            /* areReplacedShutOut= */ true,
+            new LossSurvey(present),
+            /* givesUp= */ false,
             _ -> {});
     if (asked != null) {
       time.after(0, () -> asked.run(() -> asked.server.acceptLoss(request)));

@@ -220,7 +220,7 @@ public final class ControlServer {
    * answer.
    */
   public void acceptLoss(LossAcceptance request) {
-    if (state.haltReason().isPresent() && request.present().isEmpty()) {
+    if (state.haltReason().isPresent() && request.survey().present().isEmpty()) {
       request
           .done()
           .accept(
@@ -325,7 +325,7 @@ public final class ControlServer {
     if (!hasItsRoster) {
       return records;
     } else if (state.haltReason().isPresent()) {
-      if (acceptance != null && acceptance.present().isPresent()) {
+      if (acceptance != null && acceptance.survey().present().isPresent()) {
         reopen(acceptance, records);
       }
     } else if (lossFound != null) {
@@ -374,7 +374,7 @@ public final class ControlServer {
     }
     reports.keepOnlyTheLast();
     Arrays.fill(toConfirm, 0);
-    records.add(new ControlRecord.Reopened(request.stamp(), request.present().getAsLong()));
+    records.add(new ControlRecord.Reopened(request.stamp(), request.survey().reached()));
   }
 
   /**
@@ -414,9 +414,11 @@ public final class ControlServer {
         records.add(request.of(partition, state));
       }
     }
-    if (records.isEmpty()) {
+    Optional<String> whyToWait = request.whyToWait().filter(_ -> !records.isEmpty());
+    if (records.isEmpty() || whyToWait.isPresent()) {
+      records.clear();
       acceptance = null;
-      request.done().accept(Optional.empty());
+      request.done().accept(whyToWait);
     }
   }
 

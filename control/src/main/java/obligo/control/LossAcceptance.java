@@ -11,13 +11,20 @@ import obligo.control.ControlRecord.Reopened;
  * An operator's request that whatever has halted should go on.
  *
  * @param stamp see {@link AcceptedLoss#stampAt}
- * @param present an epoch that no node has ended, if all have answered
- * @param areReplacedShutOut whether every process had the newest deployment file before that epoch
- *     was found. Otherwise a partition's old machines may still be taking verdicts
+ * @param givesUp a partition may go on without its open instances, if the survey is not whole
  * @param done told why that cannot be, or nothing once all is logged
  */
 public record LossAcceptance(
-    long stamp, OptionalLong present, boolean areReplacedShutOut, Consumer<Optional<String>> done) {
+    long stamp, LossSurvey survey, boolean givesUp, Consumer<Optional<String>> done) {
+  /** Why a partition that has halted under a sound control log may not go on yet. */
+  Optional<String> whyToWait() {
+    return givesUp || survey.isWhole()
+        ? Optional.empty()
+        : Optional.of(
+            "before a halted partition can keep its open instances, %s. To go on without those instances, add --give-up"
+                .formatted(survey.whatIsAwaited()));
+  }
+
   /** The record for a partition that has halted under a sound control log. */
   LossAccepted of(int partition, ControlState state) {
     long cut = state.accountOf(partition).grant().limit();
@@ -26,10 +33,7 @@ public record LossAcceptance(
         partition,
         cut,
         stamp,
-        present.stream()
-            .filter(_ -> areReplacedShutOut)
-            .map(epoch -> Math.max(epoch, cut))
-            .findAny());
+        survey.isWhole() ? OptionalLong.of(Math.max(survey.reached(), cut)) : OptionalLong.empty());
   }
 
   /**

@@ -234,7 +234,7 @@ class ControlServerTest {
     pass(0);
     List<Optional<String>> answers = new ArrayList<>();
 
-    server.acceptLoss(new LossAcceptance(5_000, OptionalLong.of(900), true, answers::add));
+    server.acceptLoss(new LossAcceptance(5_000, new LossSurvey(900), false, answers::add));
     reportWithLineage(0, "second", 900);
     reportWithLineage(1, rule, limit);
     pass(0);
@@ -250,11 +250,15 @@ class ControlServerTest {
   @CsvSource({"900, true, 900", "900, false, -1", "-1, true, -1"})
   void lostVerdictsAreBoundedOnlyIfAllHaveAnsweredAndHearNoOldMachine(
       long present, boolean areShutOut, long readThrough) {
-    var known = present < 0 ? OptionalLong.empty() : OptionalLong.of(present);
+    var survey =
+        new LossSurvey(
+            present, present < 0 ? List.of("a") : List.of(), areShutOut ? List.of() : List.of("b"));
+    var givingUp = new LossAcceptance(5_000, survey, true, _ -> {});
 
-    var record = new LossAcceptance(5_000, known, areShutOut, _ -> {}).of(0, state);
-
-    assertThat(record.readThrough().orElse(-1)).isEqualTo(readThrough);
+    assertThat(givingUp.of(0, state).readThrough().orElse(-1)).isEqualTo(readThrough);
+    assertThat(givingUp.whyToWait()).isEmpty();
+    assertThat(new LossAcceptance(5_000, survey, false, _ -> {}).whyToWait().isPresent())
+        .isEqualTo(readThrough < 0);
   }
 
   private void reportWithLineage(int partition, String rule, long limit) {

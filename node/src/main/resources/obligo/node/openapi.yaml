@@ -583,6 +583,8 @@ paths:
       operationId: acceptLoss
       summary: Let the journals at this process go on, though they have lost epochs that they had saved. The leader of the control log also lets halted logs go on.
       x-role: operator
+      parameters:
+        - {name: give_up, in: query, description: "Let a halted partition go on without its open instances, if a node or a process does not answer.", schema: {type: boolean}}
       responses:
         "200": {description: Done., content: {application/json: {schema: {type: object, properties: {missing_before: {type: object, description: "By partition, the epoch before which verdicts may be missing.", additionalProperties: {type: integer, format: int64}}}}}}}
         "503": {$ref: "#/components/responses/Refused"}
@@ -1035,6 +1037,7 @@ components:
         cursor: {type: string}
         trigger: {$ref: "#/components/schemas/Event"}
         reason: {type: string}
+        own_epoch: {type: integer, format: int64, description: "The epoch in which its trigger happened, if that came late."}
 
     Catalog:
       type: object

@@ -1,5 +1,6 @@
 package obligo.node;
 
+import static org.apache.ratis.util.FileUtils.deleteFully;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import obligo.formats.Folders;
 import obligo.formats.Json;
 import obligo.node.deployment.Deployment;
@@ -390,6 +392,54 @@ class LostSiteTest {
               "c " + last + ".1 met",
               "c " + last + ".2 met");
     }
+  }
+
+  @ParameterizedTest(name = "its site is lost: {0}")
+  @ValueSource(booleans = {false, true})
+  void anOpenInstanceOutlivesItsPartitionThoughANodeIsAway(boolean isLost) throws IOException {
+    String rules =
+        "event order(id: int) event fill(id: int) rule filled on o: order at c expect eventually[0,30d] fill(id == o.id) at c";
+    var seats = Map.of("a", List.of("a", "b", "c"), "b", List.of("b", "a", "c"));
+    try (LocalServers cluster = inThreeSites(new LocalServers(folder, Settings.DEFAULT, rules), seats)) {
+      Deployment placed = cluster.deployment();
+      DeploymentFile.write(
+          placed.withProcesses(it -> it.name().equals("log-0") ? inSite("south", it) : it),
+          cluster.file);
+      List.of("a", "b", "c", "log-0", "log-1", "log-2").forEach(cluster::start);
+      save(
+          cluster,
+          "{'node':'c','epoch':0,'events':[{'type':'order','id':1},{'type':'order','id':2},{'type':'fill','id':1}]}");
+      List.of("a", "b").forEach(it -> save(cluster, "{'node':'%s','epoch':0}".formatted(it)));
+      Await.until("one is met", () -> verdicts(cluster).size() == 1);
+      cluster.stopAtOnce(List.of("a", "b"));
+      if (isLost) {
+        loseTheWest(cluster);
+      }
+      cluster.whileTheLogIsStopped(data -> {
+for (int partition = 0; partition < placed.partitions().size(); partition++) {
+deleteFully(data.resolve("partition-" + placed.layout().hub(partition)));
+}});
+
+      if (!isLost) {
+        Await.until("it waits", () -> acceptAtTheLog(cluster).contains("how far they are: a, b."));
+        List.of("a", "b").forEach(cluster::start);
+        
+        List.of("a", "b").forEach(it -> save(cluster, "{'node':'%s','epoch':1}".formatted(it)));
+        cluster.stop("b"); // A process that no node needs is not waited for.
+      }
+      Await.until("it goes on", () -> acceptAtTheLog(cluster).contains("\"missing_before\":{\""));
+      save(cluster, "{'node':'c','epoch':1,'through':9999}");
+      save(cluster, "{'node':'c','epoch':10000,'events':[{'type':'fill','id':2}]}");
+
+      Await.until("the other is met", () -> !verdicts(cluster).isEmpty());
+      assertThat(verdicts(cluster)).containsExactly("c 0.1 met");
+    }
+  }
+
+  private static String acceptAtTheLog(LocalServers cluster) {
+    return Stream.of("log-0", "log-1", "log-2")
+        .map(it -> post(cluster, it, "/v1/accepted-loss").body())
+        .collect(Collectors.joining());
   }
 
   @ParameterizedTest
@@ -803,6 +853,10 @@ class LostSiteTest {
 
   private static ProcessSpec inItsSite(ProcessSpec it) {
     String site = WEST.contains(it.name()) ? "west" : it.name().equals("log-2") ? "north" : "east";
+    return inSite(site, it);
+  }
+
+  private static ProcessSpec inSite(String site, ProcessSpec it) {
     return new ProcessSpec(
         it.name(), it.role(), site, site, it.host(), it.ports(), it.data(), false, 0);
   }

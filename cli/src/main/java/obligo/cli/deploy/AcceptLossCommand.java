@@ -42,6 +42,13 @@ public final class AcceptLossCommand implements Subcommand {
   @Option(names = "--yes", description = "Confirm that the lost disks will not come back.")
   boolean yes;
 
+  @Option(
+      names = "--give-up",
+      description =
+          "Do not wait for a node or process that does not answer. A halted part of the log then"
+              + " gives no verdict for any instance that was open.")
+  boolean givesUp;
+
   @Override
   public Integer call() throws IOException {
     Connection cluster = Connection.to(new DataFolder(data));
@@ -64,11 +71,11 @@ public final class AcceptLossCommand implements Subcommand {
     return untold.get() == 0 ? 0 : 1;
   }
 
-  private static boolean tell(ProcessSpec process, Connection cluster, Map<Integer, Long> losses) {
+  private boolean tell(ProcessSpec process, Connection cluster, Map<Integer, Long> losses) {
     try {
       String answer =
           new Operator(cluster.only(process).withPatience(PATIENCE))
-              .post("/v1/accepted-loss", "{}");
+              .post("/v1/accepted-loss?give_up=" + givesUp, "{}");
       // A process may still know only an earlier cut.
       ReportJson.read(answer, MissingVerdicts.class)
           .missingBefore()

@@ -24,6 +24,7 @@ import obligo.control.ControlServer;
 import obligo.control.ControlState;
 import obligo.control.JournalEnd;
 import obligo.control.LossAcceptance;
+import obligo.control.LossSurvey;
 import obligo.control.LostProcess;
 import obligo.control.PartitionReport;
 import obligo.control.Proposal;
@@ -96,22 +97,21 @@ public final class ControlReplica implements AutoCloseable {
   /**
    * Lets what has halted go on, if this replica leads, and waits. Returns why that was not done.
    *
-   * @param areReplacedShutOut see {@link LossAcceptance}
-   * @param present see {@link LossAcceptance}. It is asked for only by the leader
+   * @param survey it is made only by the leader
+   * @param givesUp see {@link LossAcceptance}
    */
   public Optional<String> acceptLoss(
-      BooleanSupplier areReplacedShutOut, Supplier<OptionalLong> present) {
+      Supplier<LossSurvey> survey, boolean givesUp) {
     if (this.<Boolean>ask((_, leads) -> leads.accept(true)).isEmpty()) {
       return leaderSeat().isPresent()
           ? Optional.empty()
           : Optional.of("the control log has no leader");
     }
-    boolean areShutOut = areReplacedShutOut.getAsBoolean();
-    OptionalLong epoch = present.get();
+    LossSurvey found = survey.get();
     long stamp = AcceptedLoss.stampAt(Instant.now().getEpochSecond());
     return this.<Optional<String>>ask(
             (leading, done) ->
-                leading.acceptLoss(new LossAcceptance(stamp, epoch, areShutOut, done)))
+                leading.acceptLoss(new LossAcceptance(stamp, found, givesUp, done)))
         .orElse(Optional.of("the control log waits for a partition, or has lost its leader"));
   }
 

@@ -105,6 +105,8 @@ public final class Host implements AutoCloseable {
   private final SettlingIn settlingIn = new SettlingIn(System.nanoTime());
   private final AlerterHeartbeat alerter = new AlerterHeartbeat();
   private volatile Consumer<Address> opener = _ -> {};
+  private volatile Transport callsAndSelf =
+      (_, _, _) -> CompletableFuture.failedFuture(new IOException("it has not started"));
   private volatile @Nullable StandIns standIns;
   private volatile @Nullable Store store;
   private volatile @Nullable Backups backups;
@@ -245,7 +247,7 @@ public final class Host implements AutoCloseable {
     moving = new Moving(opened, folder, replacements.ownGeneration());
     backups = new Backups(this, opened, folder, settings.reserveBytes());
     var _ = opened.unreadable().thenAccept(this::cannotRead);
-    Transport callsAndSelf =
+    callsAndSelf =
         control
             .relays()
             .around(
@@ -599,6 +601,16 @@ public final class Host implements AutoCloseable {
   /** See {@link JournalReplica#acceptLoss}. */
   public Optional<String> acceptLoss() {
     return journals().flatMap(journal -> journal.acceptLoss().stream()).toList().stream().findAny();
+  }
+
+  /** Whether most copies of a node's journal are lost with their site, and not replaced yet. */
+  public boolean isLost(int node) {
+    return lost.haveLostTheirMajority(cluster.seats().of(node));
+  }
+
+  /** See {@link Survivor#endOf}. */
+  public OptionalLong endOfLostJournal(int node) {
+    return Survivor.endOf(node, cluster, lost, callsAndSelf);
   }
 
   /** See {@link PartitionReplica#acceptLoss}. */

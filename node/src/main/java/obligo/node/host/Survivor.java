@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
@@ -57,6 +58,31 @@ final class Survivor implements AutoCloseable {
         CompletableFuture.supplyAsync(() -> untilItWorks(this::fetch), Thread::startVirtualThread);
   }
 
+  /**
+   * An epoch, as ledgers count, that the copies of a lost node's journal have not ended. Empty if
+   * the one that is left does not answer.
+   */
+  static OptionalLong endOf(int node, Cluster cluster, LostProcesses lost, Transport transport) {
+    Optional<String> seat = processOf(node, cluster, lost);
+    if (seat.isEmpty()) {
+      return OptionalLong.of(cluster.offset().firstEpoch());
+    }
+    try {
+      var copy =
+          new SurvivorReader(
+              question -> SurvivorCalls.ask(transport, seat.get(), node, question).join(),
+              BatchBytes.stored(cluster.vocabulary().schema()));
+      return OptionalLong.of(copy.frontier().next().epoch() + 1);
+    } catch (IOException | CompletionException e) {
+      LOG.warn("The copy of a lost journal at {} does not answer: {}", seat.get(), e.toString());
+      return OptionalLong.empty();
+    }
+  }
+
+  private static Optional<String> processOf(int node, Cluster cluster, LostProcesses lost) {
+    return cluster.seats().of(node).stream().filter(seat -> !lost.isLost(seat)).findAny();
+  }
+
   /** Empty until they have come. */
   Optional<Remains> remains() {
     return remains.isDone() && !isClosed ? Optional.of(remains.join()) : Optional.empty();
@@ -64,7 +90,7 @@ final class Survivor implements AutoCloseable {
 
   /** The process that has the copy. */
   Optional<String> process() {
-    return cluster.seats().of(node).stream().filter(seat -> !lost.isLost(seat)).findAny();
+    return processOf(node, cluster, lost);
   }
 
   /** Why the last try to read it has failed, if it has. */

@@ -11,12 +11,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.node.deployment.Seats;
 import obligo.storage.ControlLog;
 import obligo.storage.Transport;
 
 /**
- * Carries a {@link StandIn}'s questions to the one copy of a journal that has outlived its site. A
- * large answer comes in slices.
+ * Carries a {@link StandIn}'s questions to the one copy of a journal that has outlived its site. The
+ * control log asks too, when a loss is accepted. A large answer comes in slices.
  *
  * <pre>
  * request = TAG node offset question        the slice's first byte
@@ -90,7 +91,10 @@ final class SurvivorCalls {
     JournalReplica survivor =
         journals
             .apply(node)
-            .filter(it -> it.cluster.seats().ofStandIn(node).contains(caller))
+            .filter(
+                it ->
+                    it.cluster.seats().ofStandIn(node).contains(caller)
+                        || Seats.controlSeats(it.cluster.seats().deployment()).contains(caller))
             .filter(it -> lost.haveLostTheirMajority(it.group().seats()))
             .orElseThrow(() -> new IOException("no copy of node " + node + " has survived here"));
     byte[] answer =

@@ -52,6 +52,7 @@ public final class Api {
             new RefusalNotices(host, peers),
             metrics);
     Status status = new Status(host, directory, peers);
+    var losses = new LossRequests(host, directory, status);
     Overviews overviews = new Overviews(host, directory, peers, leaders, status);
     var ruleNames = new RuleNames(host, overviews);
     Verdicts verdicts = new Verdicts(host, peers, ruleNames, directory.deployment().settings());
@@ -100,7 +101,7 @@ public final class Api {
                 OPERATOR,
                 (request, path) -> status.loseSite(request, path.group(1))),
             post("/v1/deployment", OPERATOR, (request, _) -> status.adoptDeployment(request)),
-            post("/v1/accepted-loss", OPERATOR, (request, _) -> status.acceptLoss(request)),
+            post("/v1/accepted-loss", OPERATOR, (request, _) -> losses.accept(request)),
             post(BackupRequests.PATH, OPERATOR, backups::handle),
             post("/v1/alerter", READER, (request, _) -> status.alerterDelivers(request)),
             get("/v1/overview", READER, (request, _) -> overviews.overview(request)),

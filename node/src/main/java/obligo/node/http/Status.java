@@ -112,46 +112,6 @@ final class Status {
     request.json("{}");
   }
 
-  void acceptLoss(Request request) throws IOException {
-    Supplier<OptionalLong> present = () -> present(request.token());
-    // The log comes first, since a journal learns of its own loss from it.
-    Optional<String> refusal =
-        host.acceptLossOfVerdicts(present)
-            .or(
-                () ->
-                    host.controlLog()
-                        .flatMap(
-                            log ->
-                                log.acceptLoss(
-                                    () -> doAllHaveThisDeployment(request.token()), present)))
-            .or(host::acceptLoss);
-    if (refusal.isPresent()) {
-      throw Problem.unavailable(refusal.get());
-    }
-    request.json(ReportJson.write(new MissingVerdicts(host.verdictsMissingBefore())));
-  }
-
-  private boolean doAllHaveThisDeployment(String token) {
-    Deployment deployment = directory.deployment();
-    Set<String> upToDate = new HashSet<>(host.lostProcesses());
-    reports(deployment, Depth.COUNTERS, token).stream()
-        .filter(it -> Objects.equals(it.revision(), ChangingFiles.revision(deployment)))
-        .forEach(it -> upToDate.add(it.name()));
-    return deployment.processes().stream().allMatch(it -> upToDate.contains(it.name()));
-  }
-
-  /** An epoch that no node has ended, if every one says how far it is. */
-  private OptionalLong present(String token) {
-    long present = 0;
-    for (ClusterStatus.Node node : glance(token).nodes()) {
-      if (node.position() == null) {
-        return OptionalLong.empty();
-      }
-      present = Math.max(present, host.cluster().offset().internal(node.position().epoch()));
-    }
-    return OptionalLong.of(present);
-  }
-
   void lost(Request request, String process) throws IOException {
     host.giveUpOn(directory.deployment().process(process).name());
     request.json("{}");

@@ -1,0 +1,42 @@
+package obligo.control;
+
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * What the cluster has said when a loss is to be accepted.
+ *
+ * @param reached an epoch that none of the nodes that answered has ended
+ * @param silentNodes those that did not say how far they are
+ * @param outdatedProcesses those that may still hear a partition's old machines, and so have them
+ *     log verdicts by later events
+ */
+public record LossSurvey(long reached, List<String> silentNodes, List<String> outdatedProcesses) {
+  private static final int MOST_NAMES = 8;
+
+  /** All have answered. */
+  public LossSurvey(long reached) {
+    this(reached, List.of(), List.of());
+  }
+
+  /** An epoch that no node has ended, if all have answered. */
+  public OptionalLong present() {
+    return silentNodes.isEmpty() ? OptionalLong.of(reached) : OptionalLong.empty();
+  }
+
+  /** Whether no lost verdict can rest on an epoch after {@link #reached}. */
+  boolean isWhole() {
+    return silentNodes.isEmpty() && outdatedProcesses.isEmpty();
+  }
+
+  String whatIsAwaited() {
+    return silentNodes.isEmpty()
+        ? "these processes must run with the newest deployment file: " + some(outdatedProcesses)
+        : "these nodes must say how far they are: " + some(silentNodes);
+  }
+
+  private static String some(List<String> names) {
+    return String.join(", ", names.stream().limit(MOST_NAMES).toList())
+        + (names.size() > MOST_NAMES ? " and more" : "");
+  }
+}
