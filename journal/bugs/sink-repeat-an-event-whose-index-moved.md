@@ -12,28 +12,45 @@ This was rejected before, since the topic's verdict may be that of an equal even
 
 **Cost.** One more entry in `TOPIC.history` for each alarm that is left out.
 
-## One of them is `met`, or the event has another epoch: still open
+## One of them is `met`, or the event has another epoch: fixed
 
-`InstancesTest.aMetEventWhoseIndexHasMovedGetsNoSecondVerdict` shows it.
+No sink could mend that alone, [as is shown below](#what-no-sink-can-tell). A `met` verdict had no trigger, and a late event's verdict did not say when it had happened.
 
-No sink can mend that. Suppose that the topic has `met` at index 1, and the restored log has `undecided` at index 0 with the trigger x.
-Either x was that met event, and this is a repeat. Or the met event was lost with the restore, and x was still open.
-A `met` verdict has no trigger, so the topic and the log are the same in both cases, and a sink that never repeats would sometimes lose an alarm. Likewise, a late event that is on time in the second reading looks like an equal event of another epoch.
+**What was tried first.** In an epoch that was sealed again, each `met` of the topic was made to stand for one verdict with no equal trigger. The marked test then passed, and three other cases of `InstancesTest` failed, since the sink left out an alarm that may be another event's. It was taken back, because a lost alarm is worse than a repeated verdict.
 
-**What was tried.** In an epoch that was sealed again, each `met` of the topic was made to stand for one verdict with no equal trigger. The marked test then passed, and three other cases of `InstancesTest` failed, since the sink left out an alarm that may be another event's. It was taken back, because a lost alarm is worse than a repeated verdict.
+These ways to give the sink a lasting name were weighed by reasoning, and only the last was built:
 
-**What is done instead.** Each verdict that the sink cannot place gets the header `obligo.may-repeat`: those of a topic's node, and of an epoch that was sealed again, up to the last epoch that the topic had from that node. Consumers for which a repeat does harm can set those aside. An event that was on time, and is late in the second reading, can fall beyond that epoch. `SinkHistoryTest.aVerdictWhoseEventMayHaveBeenMetAtAnotherIndexSaysSo` checks the header.
-
-So the proof holds for any sink, but not for any design. A fix needs a name for each event that survives a restore, in the journal, the verdict log and each verdict. A message has one in its partition and offset, and a posted record in its place among the journal's entries. That has not been built. These ways to bring it to the sink were weighed by reasoning:
-
-| option | what it needs |
+| option | why or why not |
 | --- | --- |
-| Log the name with each instance | A few bytes more for each, in the journal, the pending set, the shelf, the archive and the stream of verdicts. That is about what an obligation costs, and every source would pay it, with or without a sink |
+| Log an offset, or a place in the journal, with each instance | It must pass through the journal, the pending set, the store, the shelf and the stream. A record that a writer posts again has another place |
 | The sink asks the node for an epoch's names | The sink stops while a node is away, and the journal may have been trimmed before a long deadline |
-| The second reading replays the first, by its [bookmarks](../bookmarks.md) | Those after the backup are lost with the log, so the sink would have to keep them for the source. Events that could now be on time would be late again, and HTTP is not helped |
-| Pair equal triggers across epochs | An equal event that was still open could lose its alarm |
+| The second reading replays the first, by its [bookmarks](../bookmarks.md) | Those after the backup are lost with the log. Events that could now be on time would be late again, and HTTP is not helped |
+| Pair equal triggers across epochs | An equal event of another epoch that was still open could lose its alarm |
+| **The name is the trigger and its own epoch** | Every path of an owner has both when it decides, and alarms already carry the first. The sink already pairs by them |
 
-The first is the only whole fix among them.
+**Fix.** If a sink writes `met`, a node with a source logs such verdicts as it logs failures, with the trigger and no reason. All evidence says how late its trigger came, which a verdict shows as `own_epoch`. `EqualTriggers` pairs by the own epoch, whichever epoch saved the event. If the restore has also undone or brought added fields, it pairs by the fields that both had from the start.
 
-The log itself still judges the time after the backup by the backup's rules, until a later change is applied again (restore-rules). The backup does not hold that change. A sink with `only` has not written
-the earlier `met`, and so writes the `broken` that the older rules give.
+`FailureCodec` puts both into the reason's words, whose probabilities are learnt, so other verdicts take the same bits as before. A block has the delay in spare bits of its flags, which released clients ignore.
+
+**A wrong guess.** This page had said that every source would have to pay for a name. Only a cluster with such a sink does, and that already sends each `met` to Kafka as JSON.
+
+**Cost.** Those verdicts count against the window of failures, and take the evaluator's path. The bytes and the processor time were not measured.
+
+**Tests.** `MetTriggersTest` takes instances through each path. `InstancesTest` has moved, late and widened events. Its marked test gave the sink a `met` with no trigger, which is the case below; it now gives what the log does, and demands as well that another event at that index keeps its alarm.
+
+**On real processes.** An HTTP source and a topic took 200 sales a second each, out of order and a few late. A backup was made, a node killed, the backup restored, and the connector killed. 120 events got another index. Each of the 13,080 sales had one verdict in the topic. The late ones fell into the same epochs again, so that run does not show their case.
+
+## What no sink can tell
+
+Suppose that the topic has `met` at index 1 with no trigger, and the restored log has `undecided` at index 0 with the trigger x.
+Either x was that met event, and this is a repeat. Or the met event was lost with the restore, and x was still open.
+The topic and the restored cluster are the same in both cases, so a sink that never repeats would sometimes lose an alarm.
+
+Such a verdict was logged after the backup, by an earlier release or while the cluster had no such sink. No later design can add to it. So K5 assumes that the backup was made at format level 10 or later, with the sink in place.
+The same holds for an `undecided` whose trigger was lost with its disks.
+
+Where that fails, the sink goes by the index. Each verdict that it cannot place gets the header `obligo.may-repeat`: those of a topic's node, of a late event and of an epoch that was sealed again, up to the last epoch of which the topic has such a verdict. `SinkHistoryTest.aVerdictWhoseEventMayHaveBeenMetAtAnotherIndexSaysSo` checks that.
+
+Two events with the same declared fields and own epoch are one name. If the restore lost the one that had its verdict, the other's is left out. The topic then still has as many verdicts of that name as the log.
+
+A restore `--without-later-rules` judges the time after the backup by the backup's rules. A sink with `only` has not written the earlier `met`, and so writes the `broken` that those give.

@@ -57,6 +57,11 @@ public interface Conditions {
     return 0;
   }
 
+  /** See {@link obligo.engine.MonitorContext#logsMetTriggers}. */
+  default boolean logsMetTriggers() {
+    return false;
+  }
+
   /** How long a node's journal takes to save a checkpoint. */
   default long checkpointMs(int node, byte[] checkpoint) {
     return 0;

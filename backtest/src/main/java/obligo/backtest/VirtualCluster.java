@@ -375,7 +375,8 @@ public final class VirtualCluster {
             plan.tuning().checkpointEpochs(),
             plan.tuning().fingerprintBits(),
             limitsOf(self),
-            conditions.listenerOf(self));
+            conditions.listenerOf(self),
+            conditions.logsMetTriggers());
     if (!layout.isHub(self.participant())) {
       return new NodeMonitor(
           context, journalOf(replica), stores.openFor(replica, !localJournals), wire);

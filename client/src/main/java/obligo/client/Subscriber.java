@@ -30,6 +30,7 @@ import obligo.formats.Versions;
 import obligo.formats.Vocabulary;
 import obligo.model.BadInput;
 import obligo.model.Evidence;
+import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 import org.jspecify.annotations.Nullable;
 
@@ -295,7 +296,7 @@ public final class Subscriber implements AutoCloseable {
                   triggered ? OptionalInt.of(index) : OptionalInt.empty(),
                   verdict,
                   why.map(Evidence::trigger).map(events::members).orElse(Map.of()),
-                  why.map(Evidence::reason),
+                  verdict == Verdict.MET ? Optional.empty() : why.map(Evidence::reason),
                   cursorAt(frame, reader.covered()),
                   names.timetable().map(times -> times.start(epoch))));
         };

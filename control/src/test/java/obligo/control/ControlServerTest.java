@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import obligo.golden.KnownBug;
 import obligo.language.Circumstances;
 import obligo.language.LookBacks;

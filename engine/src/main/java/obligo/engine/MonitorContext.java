@@ -16,6 +16,7 @@ import obligo.verdicts.VerdictProducer;
  * @param rulebook the versions known so far; the log tells it of later ones
  * @param checkpointEpochs how many epochs pass between checkpoints
  * @param fingerprintBits the setting of {@link obligo.protocol.Fingerprints}
+ * @param logsMetTriggers since a sink must know each event again after a restore
  */
 public record MonitorContext(
     Layout layout,
@@ -29,7 +30,8 @@ public record MonitorContext(
     long checkpointEpochs,
     int fingerprintBits,
     CatchUpLimits limits,
-    SessionMeter meter) {
+    SessionMeter meter,
+    boolean logsMetTriggers) {
 
   VerdictProducer newProducer() {
     return new VerdictProducer(layout, self.participant(), term, nonce, rulebook);

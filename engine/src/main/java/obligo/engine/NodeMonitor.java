@@ -172,6 +172,9 @@ public final class NodeMonitor implements Monitor {
           new Standing(producer.pending().firstIncomplete(), plans.rulebook(), bookmark));
     }
     if (owner == null && producer.leased()) {
+      if (context.logsMetTriggers()) {
+        producer.pending().logMetTriggers();
+      }
       var late =
           LateMatches.guard(context.self().participant(), producer.pending(), transport, journal);
       transport.open(producer.fencingToken(), nowMs);

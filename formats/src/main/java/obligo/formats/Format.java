@@ -52,9 +52,10 @@ public enum Format {
    * 10, evidence may name a node that its version lacks, and a change may spare nodes from its
    * abandonment. Version 11 adds the verdicts of late events under rules that are no longer in
    * force. In version 12 the control log may pass on a version that a restore has put back, and an
-   * owner may retract an instance.
+   * owner may retract an instance. In version 13 evidence says how late its trigger came, and a met
+   * verdict may have a trigger.
    */
-  VERDICT_RECORDS(Scope.STORED, 'R', 7, 12),
+  VERDICT_RECORDS(Scope.STORED, 'R', 7, 13),
 
   /** The verdict log's old open instances: their records, files and parts of a snapshot. */
   SHELF(Scope.STORED, 'O', 1),

@@ -20,11 +20,12 @@ import org.jspecify.annotations.Nullable;
  * step     = (rule - last rule) &lt;&lt; 2 | 0                      the same event
  *          | rule &lt;&lt; 2 | 1                                    the next event
  *          | rule &lt;&lt; 2 | 2, index change (zigzag)             another event
- * evidence = (TRIGGER | NEW_REASON) &lt;&lt; 2 | 3, [trigger], [reason]
+ * evidence = (delay &lt;&lt; 2 | TRIGGER | NEW_REASON) &lt;&lt; 2 | 3, [trigger], [reason]
  * </pre>
  *
- * A block that was {@linkplain #select filtered} notes how many verdicts it left out before each
- * stretch, so those that remain keep their numbers.
+ * Clients that do not know of a delay ignore its bits. A block that was {@linkplain #select
+ * filtered} notes how many verdicts it left out before each stretch, so those that remain keep
+ * their numbers.
  */
 public final class VerdictBlock {
   private static final int SAME_EVENT = 0;
@@ -251,7 +252,7 @@ public final class VerdictBlock {
       Event trigger = evidence.trigger();
       boolean newReason = !evidence.reason().equals(lastReason);
       int flags = (trigger != null ? TRIGGER : 0) | (newReason ? NEW_REASON : 0);
-      steps.writeVarint(flags << 2 | EVIDENCE);
+      steps.writeVarint(((long) evidence.delay() << 2 | flags) << 2 | EVIDENCE);
       if (trigger != null) {
         steps.writeVarint(trigger.type());
         BatchBytes.writeWithLengths(trigger, steps);
@@ -345,7 +346,7 @@ public final class VerdictBlock {
       if ((flags & NEW_REASON) != 0) {
         reason = in.readText();
       }
-      return new Evidence(trigger, reason);
+      return new Evidence(trigger, reason, inRange(flags >>> 2, 0));
     }
 
     private int inRange(long value, int min) {

@@ -53,7 +53,7 @@ public final class VerdictJson implements VerdictSink {
   public void accept(
       int rule, int node, long epoch, int index, Verdict verdict, @Nullable Evidence evidence) {
     beginLine(rule, node, epoch, index, verdict);
-    endLine(epoch, evidence);
+    endLine(epoch, verdict, evidence);
   }
 
   /**
@@ -69,7 +69,7 @@ public final class VerdictJson implements VerdictSink {
           beginLine(rule, node, epoch, index, verdict);
           String count = Long.toString(frame.first() + reader.covered(), Cursor.RADIX);
           lines.append(head).append(count).append(tail);
-          endLine(epoch, evidence);
+          endLine(epoch, verdict, evidence);
         });
     return before.with(frame.partition(), frame.end());
   }
@@ -99,14 +99,19 @@ public final class VerdictJson implements VerdictSink {
     lines.append("\",\"version\":").append(version.number());
   }
 
-  private void endLine(long epoch, @Nullable Evidence evidence) {
+  private void endLine(long epoch, Verdict verdict, @Nullable Evidence evidence) {
     if (evidence != null) {
       Event trigger = evidence.trigger();
       if (trigger != null) {
         appendTrigger(trigger, versions.inForceAt(epoch).schema());
       }
-      lines.append(",\"reason\":");
-      appendText(evidence.reason());
+      if (verdict != Verdict.MET) {
+        lines.append(",\"reason\":");
+        appendText(evidence.reason());
+      }
+      if (evidence.delay() > 0) {
+        lines.append(",\"own_epoch\":").append(epoch - evidence.delay());
+      }
     }
     appendTime(epoch);
     lines.append("}\n");

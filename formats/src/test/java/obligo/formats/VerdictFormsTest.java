@@ -115,6 +115,20 @@ class VerdictFormsTest {
   }
 
   @Test
+  void aMetVerdictsTriggerHasNoReasonAndALateOneSaysWhenItHappened() throws IOException {
+    Event note = new Event(2, new long[0], new String[] {"x"});
+    builder.accept(1, 2, 9, 4, MET, new Evidence(note, "", 7));
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    VerdictJson json = new VerdictJson(Samples.VOCABULARY, VERSIONS, out);
+
+    builder.build().replay(json);
+    json.flush();
+
+    assertThat(out.toString(UTF_8))
+        .endsWith("\"trigger\":{\"type\":\"note\",\"text\":\"x\"},\"own_epoch\":2}\n");
+  }
+
+  @Test
   void eachLineCarriesItsVersionAndTheCursorAfterIt() throws IOException {
     Event note = new Event(2, new long[0], new String[] {"\u00e9\""});
     builder.accept(1, 2, 9, 4, MET, null);

@@ -5,11 +5,10 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import obligo.formats.Sha256;
 import obligo.kafka.RuleBases.Basis;
 import obligo.model.EventType;
@@ -23,9 +22,10 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The instances whose verdicts a topic got before a restore. A restore can give an event's index to
- * another, so they are known by their triggers too. Met verdicts have none. Two events can be
- * equal, so a trigger names one only through {@link EqualTriggers}.
+ * The instances whose verdicts a topic got before a restore. A restore can give a source's event
+ * another index or epoch, so they are known by their triggers and the epochs in which those
+ * happened. Two events can be equal, so that names one only through {@link EqualTriggers}. A met
+ * verdict has no trigger if it is a ledger's, or was logged for no sink.
  */
 final class Instances {
   private static final String NOT_MET = "not met";
@@ -39,9 +39,11 @@ final class Instances {
   /**
    * The members of a verdict's JSON that say whose it is.
    *
-   * @param digest of its epoch and its trigger
+   * @param digest of its trigger and the epoch in which that happened
    * @param version of the rules that judged it. Format levels before 5 did not save it
    * @param basis known only for a topic's event, and only if it was noted when it was written
+   * @param delay by how many epochs its trigger came late, if it did
+   * @param fields which ones its trigger's type had then. Known only for a source's event, likewise
    */
   record Instance(
       String rule,
@@ -50,21 +52,31 @@ final class Instances {
       int index,
       long digest,
       @Nullable Integer version,
-      @Nullable Basis basis) {
+      @Nullable Basis basis,
+      @Nullable Integer delay,
+      @Nullable Integer fields) {
     static Instance of(byte[] verdict) {
-      return of(READER.readTree(verdict), null);
+      return of(READER.readTree(verdict), null, null);
     }
 
-    private static Instance of(JsonNode verdict, @Nullable Basis basis) {
+    private static Instance of(JsonNode verdict, @Nullable Basis basis, @Nullable Integer fields) {
       long epoch = verdict.required("epoch").asLong();
+      long own = verdict.path("own_epoch").asLong(epoch);
       return new Instance(
           verdict.required("rule").asString(),
           verdict.has("node") ? verdict.get("node").asString() : null,
           epoch,
           verdict.path("index").asInt(0),
-          verdict.has("trigger") ? digestOf(epoch, verdict.get("trigger").toString()) : NO_TRIGGER,
+          verdict.has("trigger") ? digestOf(own, verdict.get("trigger").toString()) : NO_TRIGGER,
           verdict.path("version").asInt(0),
-          basis);
+          basis,
+          own == epoch ? null : Math.toIntExact(epoch - own),
+          fields);
+    }
+
+    private Instance withTrigger(String trigger) {
+      long other = digestOf(delay == null ? epoch : epoch - delay, trigger);
+      return new Instance(rule, node, epoch, index, other, version, basis, delay, fields);
     }
 
     private static long digestOf(long epoch, String trigger) {
@@ -98,6 +110,9 @@ final class Instances {
   /** By node, the last epoch that has any of them. */
   private final Map<String, Long> lastEpochs = new HashMap<>();
 
+  /** The same for those that lack a trigger, or the fields that it could have had. */
+  private final Map<String, Long> lastVagueEpochs = new HashMap<>();
+
   private final EqualTriggers equalTriggers;
   private final ResealedEpochs resealed;
   private final RuleBases bases;
@@ -125,14 +140,19 @@ final class Instances {
   /** A trigger with added fields gets a second name without them, since a restore may undo them. */
   private List<Instance> namesOf(JsonNode verdict, boolean isLogged) {
     Basis basis = isLogged && isReadAgain(verdict) ? basisOf(verdict) : null;
-    Instance it = Instance.of(verdict, basis);
+    Instance it = Instance.of(verdict, basis, isLogged ? fieldsOf(verdict) : null);
     JsonNode bare = withoutAddedFields(verdict, isLogged);
     if (bare.equals(verdict.path("trigger"))) {
       return List.of(it);
     }
-    long digest = Instance.digestOf(it.epoch, bare + HAD_MORE_FIELDS);
-    return List.of(
-        it, new Instance(it.rule, it.node, it.epoch, it.index, digest, it.version, basis));
+    return List.of(it, it.withTrigger(bare + HAD_MORE_FIELDS));
+  }
+
+  private @Nullable Integer fieldsOf(JsonNode verdict) {
+    return verdict.has("trigger") && resealed.hasASource(verdict.path("node").asString(""))
+        ? bases.fieldsOf(
+            verdict.get("trigger").path("type").asString(""), verdict.required("version").asInt())
+        : null;
   }
 
   /** Of a type that was itself added, any optional field may be a later addition. */
@@ -177,6 +197,9 @@ final class Instances {
   boolean add(Instance instance) {
     if (instance.node != null) {
       lastEpochs.merge(instance.node, instance.epoch, Math::max);
+      if (instance.fields == null) {
+        lastVagueEpochs.merge(instance.node, instance.epoch, Math::max);
+      }
     }
     boolean isNew =
         versions.add(instance.keyWithTrigger(instance.digest), instance.versionOrZero());
@@ -199,6 +222,7 @@ final class Instances {
   void clear() {
     versions.close();
     lastEpochs.clear();
+    lastVagueEpochs.clear();
   }
 
   EqualTriggers equalTriggers() {
@@ -214,19 +238,48 @@ final class Instances {
       return false;
     }
     JsonNode verdict = READER.readTree(line);
-    Instance instance = Instance.of(verdict, null);
-    boolean isAtItsIndex = versions.get(instance.keyWithTrigger(instance.digest)).isPresent();
-    boolean isMet = instance.digest == NO_TRIGGER;
-    BooleanSupplier mayHaveAnotherIndex = () -> isReadAgain(verdict) || mayHaveMoved(verdict);
-    if (!isMet && equalTriggers.pairOff(instance, isAtItsIndex, mayHaveAnotherIndex)) {
+    Instance instance = Instance.of(verdict, null, null);
+    boolean isAtItsIndex = isAtItsIndex(instance, instance.digest);
+    if (instance.digest == NO_TRIGGER) {
+      return isAtItsIndex || hadTheOtherKind(instance, verdict);
+    } else if (equalTriggers.pairOff(instance, isAtItsIndex, () -> mayHaveAnotherPlace(verdict))) {
       return true;
     } else if (isAtItsIndex) {
-      return isMet;
+      return false;
+    } else if (wasMetWithNoTrigger(instance, verdict)) {
+      return true;
     }
-    if (!isMet && differsOnlyInAddedFields(instance, verdict)) {
+    String bare = withoutAddedFields(verdict, true).toString();
+    var bareNames =
+        List.of(instance.withTrigger(bare), instance.withTrigger(bare + HAD_MORE_FIELDS));
+    for (Instance name : bareNames) {
+      OptionalInt then = equalTriggers.fieldsOfWritten(name);
+      if (then.isPresent() && !Objects.equals(fieldsOf(verdict), then.getAsInt())) {
+        return equalTriggers.pairOff(
+            name, isAtItsIndex(name, name.digest), () -> mayHaveAnotherPlace(verdict));
+      }
+    }
+    if (bareNames.stream().anyMatch(this::isAtItsIndexByOtherRules)) {
       return !mayHaveMoved(verdict);
     }
     return hadTheOtherKind(instance, verdict);
+  }
+
+  private boolean isAtItsIndex(Instance instance, long digest) {
+    return versions.get(instance.keyWithTrigger(digest)).isPresent();
+  }
+
+  private boolean isAtItsIndexByOtherRules(Instance name) {
+    return name.isOfOtherRulesThan(versions.get(name.keyWithTrigger(name.digest)).orElse(0));
+  }
+
+  /** As it was before format level 10. */
+  private boolean wasMetWithNoTrigger(Instance it, JsonNode verdict) {
+    return verdict.required("verdict").asString().equals("met") && isAtItsIndex(it, NO_TRIGGER);
+  }
+
+  private boolean mayHaveAnotherPlace(JsonNode verdict) {
+    return isReadAgain(verdict) || verdict.has("own_epoch") || mayHaveMoved(verdict);
   }
 
   /** For a verdict that it cannot find: whether its event may have had one under another name. */
@@ -235,15 +288,17 @@ final class Instances {
       return false;
     }
     JsonNode verdict = READER.readTree(line);
-    long lastEpoch = lastEpochs.getOrDefault(verdict.path("node").asString(""), Long.MIN_VALUE);
-    return verdict.required("epoch").asLong() <= lastEpoch
-        && (isReadAgain(verdict) || mayHaveMoved(verdict));
+    long lastEpoch =
+        (verdict.has("trigger") ? lastVagueEpochs : lastEpochs)
+            .getOrDefault(verdict.path("node").asString(""), Long.MIN_VALUE);
+    return verdict.path("own_epoch").asLong(verdict.required("epoch").asLong()) <= lastEpoch
+        && mayHaveAnotherPlace(verdict);
   }
 
   /**
-   * One of the two is met and has no trigger, so only the index says that the event is the same.
-   * Indexes can move unnoticed. So unless a change of the rule explains that a met instance is
-   * broken, it may be another event.
+   * One of the two has no trigger, so only the index says that the event is the same. Indexes can
+   * move unnoticed. So unless a change of the rule explains that a met instance is broken, it may
+   * be another event.
    */
   private boolean hadTheOtherKind(Instance instance, JsonNode verdict) {
     String other = instance.keyOfKind(instance.digest != NO_TRIGGER);
@@ -270,15 +325,6 @@ final class Instances {
 
   private Basis basisOf(JsonNode verdict) {
     return bases.of(verdict.required("rule").asString(), verdict.required("version").asInt());
-  }
-
-  private boolean differsOnlyInAddedFields(Instance instance, JsonNode verdict) {
-    String bare = withoutAddedFields(verdict, true).toString();
-    return LongStream.of(
-            Instance.digestOf(instance.epoch, bare),
-            Instance.digestOf(instance.epoch, bare + HAD_MORE_FIELDS))
-        .mapToInt(digest -> versions.get(instance.keyWithTrigger(digest)).orElse(0))
-        .anyMatch(instance::isOfOtherRulesThan);
   }
 
   private boolean mayHaveMoved(JsonNode verdict) {

@@ -23,6 +23,10 @@ final class ResealedEpochs {
     this.status = status;
   }
 
+  boolean hasASource(String node) {
+    return sourceNodes.contains(node);
+  }
+
   /** Its indexes can move unnoticed, as when a late event is on time in the second reading. */
   boolean isReadAgain(String node) {
     return topicNodes.contains(node);

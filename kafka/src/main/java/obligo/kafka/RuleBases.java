@@ -15,6 +15,7 @@ import obligo.language.Rule;
 import obligo.language.RuleSet;
 import obligo.language.RuleSetJson;
 import obligo.language.Rules;
+import obligo.model.Field;
 import obligo.model.Schema;
 
 /** Asks the cluster what its verdicts rest on, which a restore may undo. */
@@ -67,6 +68,14 @@ final class RuleBases {
     int types = version.events.types().size();
     return new Basis(
         types >= newestTypes ? types : UNSETTLED, version.meanings.getOrDefault(rule, 0));
+  }
+
+  /** A hash of the names of the fields that a type has in a version. */
+  int fieldsOf(String type, int number) {
+    return eventsOf(number)
+        .type(type)
+        .map(it -> it.fields().stream().map(Field::name).toList().hashCode())
+        .orElse(0);
   }
 
   Schema eventsOf(int number) {

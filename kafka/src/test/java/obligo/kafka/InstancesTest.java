@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import obligo.golden.KnownBug;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
 import obligo.model.Topology;
@@ -195,11 +194,61 @@ class InstancesTest {
         .containsExactly("1 broken x");
   }
 
+  @ParameterizedTest(name = "{0} and then {1}")
+  @CsvSource({"1 met x, 0 undecided x", "1 broken x, 0 met x", "1 met x, 0 met x"})
+  void aMetEventWhoseIndexHasMovedGetsNoSecondVerdict(String old, String now) {
+    written.namesOfLogged(line(5, old)).forEach(written::add);
+    assertThat(written.hasThatOf(line(5, now))).isTrue();
+
+    byte[] another = line(5, "1 undecided y");
+    assertThat(written.hasThatOf(another)).isFalse();
+    assertThat(written.mayHaveThatOf(another)).isFalse();
+  }
+
   @Test
-  @KnownBug(value = "sink-repeat", fails = "Expecting value to be true")
-  void aMetEventWhoseIndexHasMovedGetsNoSecondVerdict() {
+  void aMetVerdictThatAnEarlierReleaseWroteWithNoTriggerIsKnownByItsIndex() {
     written.add(Instances.Instance.of(line(5, "1 met")));
-    assertThat(written.hasThatOf(line(5, "0 undecided x"))).isTrue();
+    assertThat(written.hasThatOf(line(5, "1 met x"))).isTrue();
+  }
+
+  @ParameterizedTest(name = "at {0}, saved in epoch {1} and then in {2}")
+  @CsvSource({"t, 4, 2", "t, 2, 4", "t, 3, 4", "a, 5, 8"})
+  void anEventThatIsLateOnlyOnceOrByAnotherDelayGetsNoSecondVerdict(
+      String node, long old, long now) {
+    written.namesOfLogged(ofEpoch2(node, old, "0 met x")).forEach(written::add);
+    assertThat(written.hasThatOf(line(node, 1, 4, "0 broken x"))).as("of epoch 4").isFalse();
+    assertThat(written.hasThatOf(ofEpoch2(node, now, "0 broken x"))).isTrue();
+    assertThat(written.hasThatOf(ofEpoch2(node, now, "1 broken x"))).as("an equal one").isFalse();
+  }
+
+  @Test
+  void equalLateEventsAtOneIndexOfTwoEpochsEachStandForOne() {
+    LongStream.of(2, 3, 4)
+        .forEach(it -> written.add(Instances.Instance.of(ofEpoch2("t", it, "0 broken x"))));
+    assertThat(List.of("0 broken x", "1 broken x", "2 broken x", "3 broken x"))
+        .filteredOn(now -> !written.hasThatOf(ofEpoch2("t", 2, now)))
+        .containsExactly("3 broken x");
+  }
+
+  @ParameterizedTest(name = "after {1} by version {0}, {3} by version {2}")
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {"4 | 'id':'x','shop':7 | 3 | 'id':'x'", "3 | 'id':'x' | 4 | 'id':'x','shop':7"})
+  void anEventThatHasBothMovedAndOtherFieldsGetsNoSecondVerdict(
+      int oldVersion, String old, int version, String now) {
+    written.namesOfLogged(ofAScan(broken(oldVersion, 5, old))).forEach(written::add);
+    String line = new String(ofAScan(broken(version, 5, now)), UTF_8);
+    assertThat(List.of(1, 0))
+        .filteredOn(
+            it -> written.hasThatOf(line.replace("index\":0", "index\":" + it).getBytes(UTF_8)))
+        .containsExactly(1);
+  }
+
+  private static byte[] ofEpoch2(String node, long savedIn, String indexVerdictAndId) {
+    return new String(line(node, 1, savedIn, indexVerdictAndId), UTF_8)
+        .replace("\"time", savedIn == 2 ? "\"time" : "\"own_epoch\":2,\"time")
+        .getBytes(UTF_8);
   }
 
   @ParameterizedTest(name = "at {0} in epoch {1}: {2}")

@@ -400,7 +400,8 @@ class LostSiteTest {
     String rules =
         "event order(id: int) event fill(id: int) rule filled on o: order at c expect eventually[0,30d] fill(id == o.id) at c";
     var seats = Map.of("a", List.of("a", "b", "c"), "b", List.of("b", "a", "c"));
-    try (LocalServers cluster = inThreeSites(new LocalServers(folder, Settings.DEFAULT, rules), seats)) {
+    try (LocalServers cluster =
+        inThreeSites(new LocalServers(folder, Settings.DEFAULT, rules), seats)) {
       Deployment placed = cluster.deployment();
       DeploymentFile.write(
           placed.withProcesses(it -> it.name().equals("log-0") ? inSite("south", it) : it),
@@ -415,15 +416,17 @@ class LostSiteTest {
       if (isLost) {
         loseTheWest(cluster);
       }
-      cluster.whileTheLogIsStopped(data -> {
-for (int partition = 0; partition < placed.partitions().size(); partition++) {
-deleteFully(data.resolve("partition-" + placed.layout().hub(partition)));
-}});
+      cluster.whileTheLogIsStopped(
+          data -> {
+            for (int partition = 0; partition < placed.partitions().size(); partition++) {
+              deleteFully(data.resolve("partition-" + placed.layout().hub(partition)));
+            }
+          });
 
       if (!isLost) {
         Await.until("it waits", () -> acceptAtTheLog(cluster).contains("how far they are: a, b."));
         List.of("a", "b").forEach(cluster::start);
-        
+
         List.of("a", "b").forEach(it -> save(cluster, "{'node':'%s','epoch':1}".formatted(it)));
         cluster.stop("b"); // A process that no node needs is not waited for.
       }

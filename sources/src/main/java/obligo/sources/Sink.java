@@ -26,6 +26,10 @@ public record Sink(Topic topic, VerdictQuery query) {
     return new Sink(Topic.read(member), query);
   }
 
+  boolean writesMet() {
+    return query.only().isEmpty() || query.only().contains(Verdict.MET);
+  }
+
   private static List<Json> some(Json member, String name) {
     List<Json> elements = member.get(name).elements();
     if (elements.isEmpty()) {

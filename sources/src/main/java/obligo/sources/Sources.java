@@ -106,6 +106,14 @@ public record Sources(List<Source> all, List<Sink> sinks) {
     return all.stream().filter(source -> source.nodes().contains(node)).findAny();
   }
 
+  /**
+   * Whether a sink writes that node's met verdicts, and a restore can give its events other
+   * indexes. The sink then knows them only by their triggers.
+   */
+  public boolean needsMetTriggersOf(int node) {
+    return at(node).isPresent() && sinks.stream().anyMatch(Sink::writesMet);
+  }
+
   /** The nodes that read a topic, in ascending order. */
   public List<Integer> nodesWithTopics() {
     return nodes().stream().filter(node -> at(node).orElseThrow().isOfATopic()).toList();

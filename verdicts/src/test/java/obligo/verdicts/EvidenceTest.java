@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import obligo.formats.ByteWriter;
 import obligo.formats.EvidenceTexts;
+import obligo.formats.Format;
+import obligo.golden.Golden;
 import obligo.language.Rulebook;
 import obligo.model.Event;
 import obligo.model.Evidence;
@@ -35,6 +39,35 @@ class EvidenceTest {
   void aCutDoesNotSplitACharacter() {
     assertThat(loggedFor("a" + "😀".repeat(500)).texts()[0])
         .startsWith("a" + "😀".repeat(99) + "...");
+  }
+
+  @Test
+  void aMetVerdictsTriggerAndALateTriggersDelayAreLoggedAsTheyWere() {
+    var log = new Log(Rulebook.of(Samples.compile("rule r on h: hold at a expect ping at b")));
+    var commands = new ByteWriter();
+    log.onCommand = commands::writeBytes;
+    log.begin();
+    VerdictProducer owner = log.leaseAsInTheSamples();
+    var hold = new Event(0, new long[6], new String[] {"x"});
+    List<Log.Outcome> given =
+        List.of(
+            new Log.Outcome(Verdict.MET, new Evidence(hold, "")),
+            new Log.Outcome(Verdict.MET, new Evidence(hold, "", 9)),
+            new Log.Outcome(Verdict.BROKEN, new Evidence(hold, "no ping", 1 << 27)),
+            new Log.Outcome(Verdict.UNDECIDED, new Evidence(hold, "\0met0\0")));
+    owner.pending().logMetTriggers();
+    EpochInstances declared =
+        Objects.requireNonNull(owner.pending().declare(0, List.of(hold, hold, hold, hold)));
+    for (int entry = 0; entry < given.size(); entry++) {
+      Log.Outcome it = given.get(entry);
+      owner.pending().decide(declared, entry, 0, it.verdict(), it.evidence());
+    }
+    log.serve(0, owner);
+
+    assertThat(
+            IntStream.range(0, 4).mapToObj(it -> log.verdicts.get(new Log.Instance(0, 0, 0, it))))
+        .isEqualTo(given);
+    Golden.of(Format.VERDICT_RECORDS.id()).pin("met-and-late-commands", commands.toByteArray());
   }
 
   private static Event loggedFor(String text) {

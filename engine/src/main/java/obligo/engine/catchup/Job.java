@@ -602,7 +602,7 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
   private void decide(int row, Verdict verdict, String reason, Doubts.Basis basis) {
     leave(row, InstanceState.DECIDED);
     rows.instance(row).decide(owner.pending(), verdict, reason, basis);
-    workOfAFailure = verdict == Verdict.MET ? 0 : owner.lanes().countFailure();
+    workOfAFailure = owner.pending().logsEvidenceOf(verdict) ? owner.lanes().countFailure() : 0;
   }
 
   private void leave(int row, InstanceState next) {

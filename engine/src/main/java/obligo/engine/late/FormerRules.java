@@ -69,7 +69,7 @@ public final class FormerRules {
     Arrays.stream(triggered(now, index, epoch.epoch())).forEach(truths::remove);
     truths.forEach(
         (rule, truth) -> {
-          Evidence evidence = truth == Truth.TRUE ? null : evidenceOf(truth, index);
+          Evidence evidence = pending.toLog(verdictOf(truth), evidenceOf(truth, index));
           verdicts.add(
               new FormerRuleVerdict(epoch.epoch(), index, rule, verdictOf(truth), evidence));
         });
@@ -119,7 +119,9 @@ public final class FormerRules {
 
   Evidence evidenceOf(Truth truth, int index) {
     return new Evidence(
-        epoch.events().get(index), truth == Truth.FALSE ? REASON : LateTriggers.REASON);
+        epoch.events().get(index),
+        truth == Truth.FALSE ? REASON : LateTriggers.REASON,
+        LateTriggers.delayOf(epoch, index));
   }
 
   private long earliest(int index) {

@@ -66,8 +66,8 @@ public final class LateTriggers {
       Rulebook.Version version = pending.rulebook().inForceAt(instances.epoch());
       Batch.Delay delay = epoch.marks().delays().get(index);
       long earliest = epoch.epoch() - delay.most();
-      var late = new Evidence(trigger, REASON);
-      var broken = new Evidence(trigger, "the triggering event breaks the rule by itself");
+      var late = new Evidence(trigger, REASON, delayOf(epoch, index));
+      var broken = late.withReason("the triggering event breaks the rule by itself");
       var truthsThen = new Deferred<>(() -> former.truthsThen(index));
       for (int slot = 0, slots = instances.slots(entry); slot < slots; slot++) {
         int number = instances.rule(entry, slot);

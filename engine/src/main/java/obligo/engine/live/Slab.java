@@ -569,7 +569,9 @@ final class Slab implements InstanceHolder {
     EpochInstances declared = pending.epochInstances(epochOf(instance));
     for (int each = instance; declared != null && each != NONE; each = nextTwin(each)) {
       int slot = rows[each * ROW_WIDTH + SLOT];
-      if (declared.entries() != entriesOf(instance) || pending.doubts().hasAny()) {
+      if (declared.entries() != entriesOf(instance)
+          || pending.doubts().hasAny()
+          || pending.logsEvidenceOf(Verdict.MET)) {
         instance(each).decide(pending, Verdict.MET, "");
       } else if (declared.isOpen(entry(each), slot)) {
         pending.decide(declared, entry(each), slot, Verdict.MET, null);

@@ -71,7 +71,9 @@ final class SlabJudge {
     int version = slab.version();
     if (glance == Glance.ASLEEP) {
       return;
-    } else if (glance == Glance.PROVED && Outlook.isMet(outlook)) {
+    } else if (glance == Glance.PROVED
+        && Outlook.isMet(outlook)
+        && !context.pending().logsEvidenceOf(Verdict.MET)) {
       if (!handOnIfDoubted(slab, instance, Verdict.MET)) {
         slab.meet(instance, context.pending());
       }
@@ -156,7 +158,10 @@ final class SlabJudge {
 
   private void decide(OpenInstance instance, Verdict verdict, String reason) {
     instance.decide(context.pending(), verdict, reason);
-    factsRead += verdict == Verdict.MET ? 0 : FACTS_A_UNIT * context.lanes().countFailure();
+    factsRead +=
+        context.pending().logsEvidenceOf(verdict)
+            ? FACTS_A_UNIT * context.lanes().countFailure()
+            : 0;
   }
 
   /** What the evaluator makes of all of an instance's answers. They are left in the facts. */

@@ -30,7 +30,7 @@ public record OpenInstance(long epoch, int entry, int index, int rule, Event tri
     // While an instance moves to the store two paths hold it, and either may decide it first.
     int slot = instances != null && instances.isOpen(entry) ? instances.slotOf(entry, rule) : -1;
     if (instances != null && slot >= 0 && instances.isOpen(entry, slot)) {
-      pending.decide(instances, entry, slot, verdict, new Evidence(trigger, reason), basis);
+      pending.decide(instances, entry, slot, verdict, new Evidence(trigger, reason, delay), basis);
     }
   }
 }

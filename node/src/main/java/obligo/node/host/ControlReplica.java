@@ -14,7 +14,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import obligo.control.AcceptedLoss;
@@ -100,8 +99,7 @@ public final class ControlReplica implements AutoCloseable {
    * @param survey it is made only by the leader
    * @param givesUp see {@link LossAcceptance}
    */
-  public Optional<String> acceptLoss(
-      Supplier<LossSurvey> survey, boolean givesUp) {
+  public Optional<String> acceptLoss(Supplier<LossSurvey> survey, boolean givesUp) {
     if (this.<Boolean>ask((_, leads) -> leads.accept(true)).isEmpty()) {
       return leaderSeat().isPresent()
           ? Optional.empty()
@@ -110,8 +108,7 @@ public final class ControlReplica implements AutoCloseable {
     LossSurvey found = survey.get();
     long stamp = AcceptedLoss.stampAt(Instant.now().getEpochSecond());
     return this.<Optional<String>>ask(
-            (leading, done) ->
-                leading.acceptLoss(new LossAcceptance(stamp, found, givesUp, done)))
+            (leading, done) -> leading.acceptLoss(new LossAcceptance(stamp, found, givesUp, done)))
         .orElse(Optional.of("the control log waits for a partition, or has lost its leader"));
   }
 

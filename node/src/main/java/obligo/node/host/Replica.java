@@ -187,7 +187,8 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica, S
         tuning.checkpointEpochs(),
         tuning.fingerprintBits(),
         limits,
-        obligations);
+        obligations,
+        cluster.sources().needsMetTriggersOf(address.participant()));
   }
 
   private ClockThrottle newThrottle() {

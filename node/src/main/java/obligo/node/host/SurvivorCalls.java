@@ -16,8 +16,8 @@ import obligo.storage.ControlLog;
 import obligo.storage.Transport;
 
 /**
- * Carries a {@link StandIn}'s questions to the one copy of a journal that has outlived its site. The
- * control log asks too, when a loss is accepted. A large answer comes in slices.
+ * Carries a {@link StandIn}'s questions to the one copy of a journal that has outlived its site.
+ * The control log asks too, when a loss is accepted. A large answer comes in slices.
  *
  * <pre>
  * request = TAG node offset question        the slice's first byte

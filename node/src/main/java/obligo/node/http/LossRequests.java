@@ -37,7 +37,9 @@ final class LossRequests {
     // The log comes first, since a journal learns of its own loss from it.
     Optional<String> ofTheLog =
         host.acceptLossOfVerdicts(() -> survey(token).present())
-            .or(() -> host.controlLog().flatMap(log -> log.acceptLoss(() -> survey(token), givesUp)));
+            .or(
+                () ->
+                    host.controlLog().flatMap(log -> log.acceptLoss(() -> survey(token), givesUp)));
     // The log may be waiting for one of these to say how far it is.
     Optional<String> ofJournals = host.acceptLoss();
     Optional<String> refusal = ofTheLog.or(() -> ofJournals);

@@ -46,7 +46,7 @@ public final class LogSearch {
             (itsNode, _, _) -> itsNode == node,
             (rule, _, _, itsIndex, verdict, evidence) -> {
               if (itsIndex == index && rules.contains(rule)) {
-                found.put(rule, new Entry(verdict, evidence));
+                found.put(rule, new Entry(verdict, verdict == Verdict.MET ? null : evidence));
               }
             },
             () -> found.size() < rules.size() && mayGoOn.getAsBoolean());

@@ -16,6 +16,7 @@ import obligo.language.RuleFile;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Event;
+import obligo.model.Evidence;
 import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.model.Verdict;
@@ -52,6 +53,9 @@ class StoringCluster implements Conditions {
   /** Those of the verdicts that are not met. */
   final List<String> reasons = new ArrayList<>();
 
+  /** Of those that have any. */
+  final List<Evidence> evidence = new ArrayList<>();
+
   final VirtualTime time = new VirtualTime();
   final VirtualCluster cluster;
   long epoch;
@@ -65,12 +69,13 @@ class StoringCluster implements Conditions {
                 Rules.compile(EVENTS + rules, NODES), layout, tuning(), 0, false),
             time,
             this,
-            (rule, _, itsEpoch, index, verdict, evidence) -> {
+            (rule, _, itsEpoch, index, verdict, why) -> {
               named.add(nameOf(rule, itsEpoch) + " " + index + " " + verdict);
               verdicts.add(verdict);
               verdictEpochs.add(itsEpoch);
-              if (evidence != null) {
-                reasons.add(evidence.reason());
+              if (why != null) {
+                evidence.add(why);
+                reasons.add(why.reason());
               }
             });
     cluster.start();

@@ -198,6 +198,9 @@ class KafkaTest {
   @Order(7)
   void theSinkHasEveryVerdictOnceAndStopsAtACursorThatIsRefused() throws Exception {
     assertThat(verdicts()).hasSize(13);
+    assertThat(operator.get("/v1/verdicts?only=met").lines())
+        .isNotEmpty()
+        .allMatch(it -> it.contains("\"trigger\":{\"type\":\"ask\"") && !it.contains("reason"));
     awaitEachVerdictOnceInTheSink();
 
     cluster.processes().connector().orElseThrow().destroyForcibly().waitFor();

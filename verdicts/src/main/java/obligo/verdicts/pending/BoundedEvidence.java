@@ -34,6 +34,7 @@ public final class BoundedEvidence {
     }
     return new Evidence(
         trigger == null ? null : lastTriggerCut,
-        reasons.computeIfAbsent(evidence.reason(), same -> same));
+        reasons.computeIfAbsent(evidence.reason(), same -> same),
+        evidence.delay());
   }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * listed as a failure.
  */
 public final class Decisions {
-  /** A verdict of broken or undecided. */
+  /** A verdict of broken or undecided, or a met one that is logged with its trigger. */
   public record Failure(int instance, Verdict verdict, @Nullable Evidence evidence) {}
 
   /** The evidence of a failure that only closes its instance. Its words are part of the format. */

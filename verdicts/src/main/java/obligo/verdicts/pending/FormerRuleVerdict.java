@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * event.
  *
  * @param rule a number among the {@link obligo.language.Rulebook.Version#ruleNames} of its epoch
- * @param evidence null if it is met
+ * @param evidence null if it is met, unless its owner {@linkplain PendingInstances#logMetTriggers
+ *     logs that too}
  */
 public record FormerRuleVerdict(
     long epoch, int index, int rule, Verdict verdict, @Nullable Evidence evidence) {

@@ -60,6 +60,7 @@ public final class PendingInstances {
   private final EpochRuns runs = new EpochRuns(weight);
   private final PackedEpochs packed = new PackedEpochs(weight);
   private Doubts doubts = Doubts.NONE;
+  private boolean logsMetTriggers;
   private long declaredBytes;
   private Rulebook rulebook;
   private long next;
@@ -389,6 +390,23 @@ public final class PendingInstances {
     return doubts;
   }
 
+  /** From now on a met verdict is logged with its trigger, at the cost of a broken one. */
+  public void logMetTriggers() {
+    logsMetTriggers = true;
+  }
+
+  public boolean logsEvidenceOf(Verdict verdict) {
+    return verdict != Verdict.MET || logsMetTriggers;
+  }
+
+  /** What the log gets of a verdict's evidence. */
+  public @Nullable Evidence toLog(Verdict verdict, @Nullable Evidence evidence) {
+    if (evidence == null || !logsEvidenceOf(verdict)) {
+      return null;
+    }
+    return bounded.of(verdict == Verdict.MET ? evidence.withReason("") : evidence);
+  }
+
   /**
    * Gives an open instance its verdict, or {@code undecided} if that is {@linkplain #heed doubted}.
    * The evidence of a met one serves only to tell its trigger, and long texts in that of others are
@@ -421,13 +439,14 @@ public final class PendingInstances {
         && doubts.hasAny()
         && doubts.includes(
             epochInstances.epoch(), epochInstances.rule(entry, slot), trigger, verdict, basis)) {
-      decide(epochInstances, entry, slot, Verdict.UNDECIDED, new Evidence(trigger, Doubts.REASON));
+      var doubt = new Evidence(trigger, Doubts.REASON, evidence == null ? 0 : evidence.delay());
+      decide(epochInstances, entry, slot, Verdict.UNDECIDED, doubt);
       return;
     }
     Decisions decisions = changes.about(epochInstances);
     decisions.add(entry, instance);
-    if (verdict != Verdict.MET) {
-      decisions.failures.add(new Decisions.Failure(instance, verdict, bounded.of(evidence)));
+    if (verdict != Verdict.MET || (logsMetTriggers && evidence != null)) {
+      decisions.failures.add(new Decisions.Failure(instance, verdict, toLog(verdict, evidence)));
     }
     openInstances--;
     if (epochInstances.close(entry, instance)) {

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import obligo.formats.BatchBytes;
@@ -30,9 +31,13 @@ import obligo.verdicts.pending.EpochInstances;
  * Codes the verdicts that are not met, with their evidence. An event that fails several rules is
  * sent once. A reason is split into its words, which recur, and its numbers. The same code writes
  * and reads, and a reader passes placeholders for the values.
+ *
+ * <p>A met verdict with a trigger, and a trigger's delay, are coded as a preface to the reason. So
+ * they take no bit from verdicts that have neither.
  */
 final class FailureCodec {
   private static final Pattern NUMBER = Pattern.compile("[1-9][0-9]{0,14}");
+  private static final Pattern PREFACE = Pattern.compile("\0(met)?([0-9]{1,9})\0");
   private static final int MAX_LENGTH = 1 << 24;
   private static final Evidence BLANK = new Evidence(null, "");
 
@@ -109,9 +114,36 @@ final class FailureCodec {
     boolean broken = flag(coder, Flag.BROKEN, given.verdict() == Verdict.BROKEN);
     Evidence evidence =
         flag(coder, Flag.HAS_EVIDENCE, given.evidence() != null)
-            ? evidence(coder, Objects.requireNonNullElse(given.evidence(), BLANK), epoch, rules)
+            ? evidence(coder, withPreface(given), epoch, rules)
             : null;
-    return new Failure(given.instance(), broken ? Verdict.BROKEN : Verdict.UNDECIDED, evidence);
+    return withoutPreface(
+        new Failure(given.instance(), broken ? Verdict.BROKEN : Verdict.UNDECIDED, evidence));
+  }
+
+  private static Evidence withPreface(Failure given) {
+    Evidence it = Objects.requireNonNullElse(given.evidence(), BLANK);
+    boolean isMet = given.verdict() == Verdict.MET;
+    return isMet || it.delay() > 0 || it.reason().startsWith("\0")
+        ? it.withReason((isMet ? "\0met" : "\0") + it.delay() + "\0" + it.reason())
+        : it;
+  }
+
+  private static Failure withoutPreface(Failure coded) {
+    Evidence it = coded.evidence();
+    if (it == null || !it.reason().startsWith("\0")) {
+      return coded;
+    }
+    Matcher preface = PREFACE.matcher(it.reason());
+    if (!preface.lookingAt()) {
+      return coded;
+    }
+    return new Failure(
+        coded.instance(),
+        preface.group(1) == null ? coded.verdict() : Verdict.MET,
+        new Evidence(
+            it.trigger(),
+            it.reason().substring(preface.end()),
+            Integer.parseInt(preface.group(2))));
   }
 
   void save(ByteWriter out) {

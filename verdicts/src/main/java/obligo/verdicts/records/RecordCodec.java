@@ -312,7 +312,7 @@ public final class RecordCodec {
         throw new BadInput("it has a verdict of a rule that there never was");
       }
       var failure = new Decisions.Failure(0, Verdict.MET, null);
-      if (coder.raw(1, each.verdict() == Verdict.MET ? 1 : 0) == 0) {
+      if (coder.raw(1, each.verdict() == Verdict.MET && each.evidence() == null ? 1 : 0) == 0) {
         failure = new Decisions.Failure(0, each.verdict(), each.evidence());
         failure = failureCodec.code(coder, failure, epoch, version.ruleSet());
       }

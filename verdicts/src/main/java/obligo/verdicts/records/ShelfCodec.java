@@ -176,7 +176,8 @@ public final class ShelfCodec {
   /** The same code writes and reads, and a reader passes a placeholder. */
   private Decision code(Coder coder, @Nullable ShelfKey last, Decision given) {
     ShelfKey key = key(coder, last, given.key());
-    if (count(coder, Count.IS_MET, 1, given.verdict() == Verdict.MET ? 1 : 0) == 1) {
+    boolean isBare = given.verdict() == Verdict.MET && given.evidence() == null;
+    if (count(coder, Count.IS_MET, 1, isBare ? 1 : 0) == 1) {
       return new Decision(key, Verdict.MET, null);
     }
     Failure failure =

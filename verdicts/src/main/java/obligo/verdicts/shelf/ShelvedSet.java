@@ -10,7 +10,6 @@ import obligo.formats.ByteReader;
 import obligo.model.Epochs;
 import obligo.model.Evidence;
 import obligo.model.Verdict;
-import obligo.verdicts.pending.BoundedEvidence;
 import obligo.verdicts.pending.PendingInstances;
 import obligo.verdicts.shelf.ShelfReport.Decision;
 import obligo.verdicts.shelf.ShelfReport.Move;
@@ -28,7 +27,6 @@ public final class ShelvedSet {
   private static final int MOST_MOVES_A_CUT = 4;
 
   private final PendingInstances pending;
-  private final BoundedEvidence evidence = new BoundedEvidence();
   private final List<Decision> unreported = new ArrayList<>();
   private LongFunction<IntPredicate> chosen = _ -> _ -> false;
   private long wantedEnd;
@@ -117,8 +115,7 @@ public final class ShelvedSet {
   /** Gives an instance a verdict, unless it turns out not to be shelved or to have one already. */
   public void decide(ShelfKey key, Verdict verdict, @Nullable Evidence given) {
     if (!key.isBefore(standing.first()) && key.isBefore(end)) {
-      unreported.add(
-          new Decision(key, verdict, verdict == Verdict.MET ? null : evidence.of(given)));
+      unreported.add(new Decision(key, verdict, pending.toLog(verdict, given)));
       open--;
     }
   }

@@ -423,7 +423,7 @@ public final class DurableOwner {
                 .doubts()
                 .includes(
                     row.id.epoch(), row.id.rule(), trigger, decision.verdict(), decision.basis())
-        ? new Judge.Decision(Verdict.UNDECIDED, new Evidence(trigger, Doubts.REASON))
+        ? new Judge.Decision(Verdict.UNDECIDED, decision.evidence().withReason(Doubts.REASON))
         : decision;
   }
 
@@ -438,7 +438,7 @@ public final class DurableOwner {
 
   /** Another path, or an earlier monitor, may have been first. */
   private void decide(InstanceId id, Judge.Decision decision) {
-    if (decision.verdict() != Verdict.MET) {
+    if (pending.logsEvidenceOf(decision.verdict())) {
       failures.add();
       ownFailures++;
     }

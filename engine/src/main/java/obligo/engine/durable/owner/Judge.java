@@ -191,7 +191,7 @@ final class Judge {
     boolean hasAllFacts = !instance.rule.steps().isEmpty() && instance.residual == null;
     return new Decision(
         verdict,
-        new Evidence(instance.trigger(), reason),
+        new Evidence(instance.trigger(), reason, instance.delay),
         moved != null
             ? moved
             : new Doubts.Basis(instance.delay, hasAllFacts ? facts::hasRowIn : _ -> true));
