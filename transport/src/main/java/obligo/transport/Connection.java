@@ -38,6 +38,7 @@ final class Connection {
   private final int place;
 
   private final List<byte[]> logMessages = new ArrayList<>();
+  private final EarlyProbes earlyProbes = new EarlyProbes();
   private ReliableStream stream = new ReliableStream();
   private long fencingToken;
   private int generation;
@@ -84,7 +85,7 @@ final class Connection {
   }
 
   long dueMs() {
-    return Math.min(renewAtMs, Math.min(sendAtMs, probeAtMs));
+    return Math.min(Math.min(renewAtMs, earlyProbes.dueMs()), Math.min(sendAtMs, probeAtMs));
   }
 
   /** For how long it has owed a reply and sent nothing at all. */
@@ -187,12 +188,15 @@ final class Connection {
     if (advanced || !stream.awaitsAcknowledgement()) {
       probeAfterMs = FIRST_PROBE_MS;
       probeAtMs = stream.awaitsAcknowledgement() ? nowMs + probeAfterMs : NEVER;
-      transport.noteChange(place);
+      earlyProbes.reset();
+      earlyProbes.schedule(stream, nowMs);
+      transport.wakeBy(place, earlyProbes.dueMs());
     }
     if (segment != null) {
       stream.receive(segment);
     }
     if (header.request() == Packet.Request.RESEND) {
+      earlyProbes.noteResendRequest();
       stream.rewind();
     }
     if (header.request() == Packet.Request.REPLY || stream.hasHole()) {
@@ -223,7 +227,14 @@ final class Connection {
       sendAtMs = NEVER;
       send(nowMs);
     }
+    if (earlyProbes.takeIsDue(stream, nowMs) && probeAtMs > nowMs) {
+      transport.send(
+          new Address(peer, replica),
+          new Packet(List.of(), header(Packet.Request.REPLY), null),
+          nowMs);
+    }
     if (probeAtMs <= nowMs) {
+      earlyProbes.noteProbe(stream);
       probeAtMs = nowMs + probeAfterMs;
       probeAfterMs = Math.min(2 * probeAfterMs, LONGEST_PROBE_MS);
       silentSinceMs = Math.min(silentSinceMs, nowMs);
@@ -244,6 +255,7 @@ final class Connection {
     request = Packet.Request.NOTHING;
     probeAtMs = NEVER;
     probeAfterMs = FIRST_PROBE_MS;
+    earlyProbes.reset();
     transport.noteChange(place);
     if (losesState) {
       transport.restarted(peer);
@@ -309,6 +321,7 @@ final class Connection {
     if (stream.awaitsAcknowledgement() && probeAtMs == NEVER) {
       probeAtMs = nowMs + probeAfterMs;
     }
+    earlyProbes.schedule(stream, nowMs);
   }
 
   private void writeGossip(long nowMs) {

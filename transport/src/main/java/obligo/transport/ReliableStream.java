@@ -98,6 +98,10 @@ final class ReliableStream {
     return !unacknowledged.isEmpty();
   }
 
+  long bytesInFlight() {
+    return bytesInFlight;
+  }
+
   /** Whether the peer has taken other segments than were written here, or knows of more taken. */
   boolean isContradictedBy(Packet.Header header) {
     long count = header.acknowledged();

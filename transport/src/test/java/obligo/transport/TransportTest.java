@@ -34,6 +34,8 @@ class TransportTest {
     final Queue<InFlight> inFlight =
         new PriorityQueue<>(Comparator.comparingLong(InFlight::arrivalMs));
     boolean isFaulty;
+    int toLose;
+    int packets;
     long nowMs;
     int fencingTokens;
     int streams;
@@ -63,6 +65,11 @@ class TransportTest {
 
     /** A faulty network loses a packet in three, repeats as many, and delays each differently. */
     void carry(int from, int to, byte[] packet) {
+      packets++;
+      if (toLose > 0) {
+        toLose--;
+        return;
+      }
       for (int copies = isFaulty ? random.nextInt(3) : 1; copies > 0; copies--) {
         inFlight.add(new InFlight(nowMs + (isFaulty ? random.nextInt(500) : 0), from, to, packet));
       }
@@ -294,6 +301,43 @@ class TransportTest {
     settle(network);
 
     network.assertAllHasArrived(1, 0);
+  }
+
+  @Test
+  void onALinkThatHasLostOneALastMessageIsSoonSentAgain() {
+    var network = afterLosing(1);
+
+    network.toLose = 1;
+    network.ends[0].send(1, 1);
+    network.pass(300);
+
+    network.assertAllHasArrived(0, 1);
+  }
+
+  @Test
+  void aLinkThatLosesNoMoreIsSoonProbedNoMore() {
+    int more = packetsOfManyMessages(afterLosing(1)) - packetsOfManyMessages(afterLosing(0));
+
+    assertThat(more).as("packets for 32 probes and their replies").isBetween(1, 64);
+  }
+
+  private static int packetsOfManyMessages(Network network) {
+    int before = network.packets;
+    for (int second = 0; second < 200; second++) {
+      network.ends[0].send(1, 1);
+      network.pass(1_000);
+    }
+    return network.packets - before;
+  }
+
+  private static Network afterLosing(int packets) {
+    var network = new Network(0);
+    network.ends[0].send(1, 1);
+    settle(network);
+    network.toLose = packets;
+    network.ends[0].send(1, 1);
+    settle(network);
+    return network;
   }
 
   @Test

@@ -1,5 +1,7 @@
 package obligo.engine.global;
 
+import static obligo.model.Epochs.FOREVER;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -46,6 +48,10 @@ final class RuleQueue {
   private long epochsRead;
   private long turnBeganMs;
   private long epochOfTurn;
+  private long askedMs;
+
+  /** Until then the turn waits for late nodes. Unknown while the others have yet to answer. */
+  private long graceEndsMs = FOREVER;
 
   /** An abandoned rule needs no facts, and so does not wait. */
   boolean has(GlobalRule rule) {
@@ -57,7 +63,25 @@ final class RuleQueue {
     return !waiting.isEmpty()
         && lastedMs >= TURN_MS
         && (lastedMs >= patienceMs
-            || served.stream().allMatch(rule -> rule.isOver() || rule.hasJudged(epochOfTurn)));
+            || (haveAllJudged() && (nowMs >= graceEndsMs || haveAllSettled())));
+  }
+
+  private boolean haveAllJudged() {
+    return served.stream().allMatch(rule -> rule.isOver() || rule.hasJudged(epochOfTurn));
+  }
+
+  private boolean haveAllSettled() {
+    return served.stream().allMatch(rule -> rule.isOver() || rule.settled() >= epochOfTurn);
+  }
+
+  /**
+   * Late nodes get as long again as the others took. Where packets are lost, some node is late in
+   * nearly every turn, and a rule that gave way at once would throw away all that it has read.
+   */
+  private void beginGrace(long nowMs) {
+    if (graceEndsMs == FOREVER && haveAllJudged()) {
+      graceEndsMs = nowMs + (nowMs - askedMs);
+    }
   }
 
   /** Call this after the rules have been judged, with the last epoch that has instances. */
@@ -65,6 +89,7 @@ final class RuleQueue {
     long bytes = rules.stream().mapToLong(GlobalRule::bytes).sum();
     waiting.keySet().removeIf(GlobalRule::isAbandoned);
     extendTurnWhileReading(nowMs);
+    beginGrace(nowMs);
     boolean isTurnOver = isTurnOver(nowMs);
     if (bytes <= roomBytes && !isTurnOver) {
       return;
@@ -127,6 +152,8 @@ final class RuleQueue {
 
   private void beginTurn(long freeBytes, long epoch, long nowMs) {
     turnBeganMs = nowMs;
+    askedMs = nowMs;
+    graceEndsMs = FOREVER;
     epochOfTurn = epoch;
     served.clear();
     oldestOfTurn.forEach(

@@ -150,4 +150,40 @@ class GlobalOwnerTest {
 
     assertThat(hub.pending.openInstances()).isEqualTo(2 * 80);
   }
+
+  /** Whatever is asked anew is answered after 1 s, but for a node that takes half as long again. */
+  @Test
+  void aTurnWaitsForANodeThatIsALittleLate() {
+    Hub hub =
+        new Hub(
+            """
+            event tock()
+            rule ticks on epoch expect count[0,10](tick at a) <= 1000
+            rule tocks on epoch expect count[0,10](tock at a) <= 1000
+            """);
+    IdentityHashMap<Peers.Listener, Long> askedMs = new IdentityHashMap<>();
+
+    for (long nowMs = 0; nowMs < 10_000; nowMs += 10) {
+      hub.owner.progress(/* roomBytes= */ 500, nowMs);
+      for (Peers.Listener listener : List.copyOf(hub.listeners)) {
+        askedMs.putIfAbsent(listener, nowMs);
+        long ageMs = nowMs - requireNonNull(askedMs.get(listener));
+        if (ageMs == 1_000) {
+          Obligations batch = requireNonNull(hub.batches.get(listener));
+          var matches = new Matches();
+          for (int row = 0; row < batch.size(); row++) {
+            for (long epoch = 90; epoch < 100; epoch++) {
+              matches.add(row, 0, epoch, 1);
+            }
+          }
+          var late = List.of(new Coverage.Late(0, -1));
+          listener.answered(new Answers(matches, List.of(), new Coverage(99, late)));
+        } else if (ageMs == 1_500) {
+          listener.answered(Answers.silence(Coverage.of(99)));
+        }
+      }
+    }
+
+    assertThat(hub.pending.openInstances()).isEqualTo(2 * 10);
+  }
 }
