@@ -23,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 public final class Credentials {
   private static final int HANDSHAKE_TIMEOUT_MS = 15_000;
 
+  /**
+   * A link that was lost resumes its session, and so checks no certificate. Any change of the
+   * identity or of the trust makes new contexts, which know none of the earlier sessions.
+   */
+  private static final long RESUMABLE_SECONDS = 24 * 3_600;
+
   private final byte[] clusterDigest;
   private volatile Identity identity;
   private volatile SslContext accepting;
@@ -62,6 +68,7 @@ public final class Credentials {
       return builder
           .trustManager(identity.trust().managers())
           .protocols("TLSv1.3")
+          .sessionTimeout(RESUMABLE_SECONDS)
           // BoringSSL's default, a post-quantum hybrid, would add 2 KB to every handshake.
           .option(OpenSslContextOption.GROUPS, new String[] {"x25519"})
           .build();
@@ -93,8 +100,13 @@ public final class Credentials {
     return new Dtls(datagrams, dialled);
   }
 
-  SslHandler handler(boolean dialled, ByteBufAllocator allocator, Executor slowSteps) {
-    SslHandler handler = (dialled ? dialling : accepting).newHandler(allocator, slowSteps);
+  /** For a connection that dials a peer, or with null for one that was accepted. */
+  SslHandler handler(@Nullable String dialled, ByteBufAllocator allocator, Executor slowSteps) {
+    // Sessions are kept by host and port. A name with no dot is not sent in the clear as a host's.
+    SslHandler handler =
+        dialled == null
+            ? accepting.newHandler(allocator, slowSteps)
+            : dialling.newHandler(allocator, dialled.replace('.', '-'), 1, slowSteps);
     handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MS);
     return handler;
   }

@@ -76,7 +76,14 @@ final class DtlsHandshake {
   void receive(byte[] flight) {
     if (++flights > MAX_FLIGHTS) {
       throw new BadInput("the handshake for datagrams does not end");
+    } else if (flights == 1 && !links.expectsTraffic(peer)) {
+      links.handshakes().add(connection::isOpen, () -> answerAside(flight));
+    } else {
+      answerAside(flight);
     }
+  }
+
+  private void answerAside(byte[] flight) {
     links.aside(
         () -> {
           try {

@@ -72,6 +72,7 @@ public final class Links implements AutoCloseable {
           Thread.ofPlatform().name("handshakes").daemon().factory(),
           new ThreadPoolExecutor.CallerRunsPolicy());
 
+  private final HandshakeQueue handshakes = new HandshakeQueue(this::after);
   private final Map<String, Link> links = new HashMap<>();
 
   // Other threads read these two, to know whether a link is up without waiting for ours.
@@ -180,6 +181,10 @@ public final class Links implements AutoCloseable {
     aside.execute(step);
   }
 
+  HandshakeQueue handshakes() {
+    return handshakes;
+  }
+
   /** Runs a task on this port's thread, unless the port has closed. */
   boolean run(Runnable task) {
     try {
@@ -267,13 +272,16 @@ public final class Links implements AutoCloseable {
         channel
             .config()
             .setWriteBufferWaterMark(new WriteBufferWaterMark(maxBodyBytes, maxBodyBytes));
+        // It notes the trust first, so that it never takes an older handshake for that trust's.
+        var connection = new Connection(Links.this, channel, dialledFor);
+        String dialled = dialledFor == null ? null : dialledFor.peer();
         channel
             .pipeline()
             .addLast(
                 meter.new Tap(channel),
-                credentials.handler(dialledFor != null, channel.alloc(), certificates),
+                credentials.handler(dialled, channel.alloc(), certificates),
                 new Frames(maxBodyBytes),
-                new Connection(Links.this, channel, dialledFor));
+                connection);
       }
     };
   }
