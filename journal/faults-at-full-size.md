@@ -59,8 +59,8 @@ Only one of them was made: Meridian at `299ac1fe`, with seed 90214, for 254 s. *
 Each is one run, on other machines, and the second's shares include a minute in which nothing was saved. The worst healthy delays came in the first ten seconds at the full rate. From second 99 to 117 the 99th percentile was 0.6 to 1.1 s.
 
 - No verdict was mistaken or repeated, of 1,268,912,996. **Two drivers gave up two minutes after the load, with 5,696 still owed.** Some 40 s later `status` said that every instance had its verdict, and `explain` found the two that we looked up in the log, as `met`. The others were not checked.
-- **One owner, r011, gave no verdict for some instances from second 126, during the site's absence, until 200 s later, after the power cut.** Its own machine was in another site, and it kept its lead. We do not know why. Relays between hubs were new in this run, and are the first suspect.
-- After the site's return, handshakes again took 10 cores.
+- **One owner, r011, gave no verdict for some instances from second 126, during the site's absence, until 200 s later, after the power cut.** Its own machine was in another site, and it kept its lead. We suspected the relays between hubs, but [it was the last in a queue](the-owner-that-seemed-stuck.md).
+- After the site's return, handshakes again took 10 cores. They have since been [made cheaper](cheaper-handshakes.md).
 - After the power cut processes listened after about 50 s, and monitors then waited up to 22 s for their leases.
 
 The unseen workload, a minute's absence, a surge, a rolling restart and an overload have not been run on these machines since. In the simulator, that workload with 120 nodes and hubs 2.5 times overloaded had a cliff at second 51 at `c2210e92`, with 46,000 verdicts still owed at the end.

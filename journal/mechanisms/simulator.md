@@ -41,6 +41,7 @@ same cluster with everything going wrong, chosen by a seed.
 | `late_start` | as `faulty`, with those further faults, in a cluster whose first epoch has an unknown past. Each verdict must come once and be right, but its time is not checked |
 | `losses` | as `faulty`, with those further faults, and local journals are lost whose ledgers then end the lost epochs as a gap. Any verdict may be undecided, and those of the lost nodes' events and of rules with no event may be missing. No other may be wrong, repeated or missing |
 | `sites` | as `changing`, and all of a site goes at once, for up to a minute. Its hubs fail over, and its nodes are cut off or fail over too. Run only when asked for |
+| `relayed` | as `faulty`, on 12 to 16 nodes whose hubs relay for each other. Whole sites are cut off with their hubs, whose leads move away and back |
 | `lost_site` | as `faulty`, and one site's journals are lost together, and end as a gap. It is checked as `losses` is. Run only when asked for |
 | `starved` | as `faulty`, with budgets so small that monitors put off nearly all their work. Run only when asked for |
 | `cramped` | heaps of 0.1 to 4 MB, under rules with deadlines whose open instances do not fit. Ledgers are refused as by a process, and send the same batch again. They pause, monitors restart, and no node closes. Run only when asked for |

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import obligo.model.Epochs;
@@ -122,6 +123,31 @@ class SessionsTest {
     run(5_000);
     assertThat(parties.get(NODE).resumedAfter).endsWith(7L, 9L);
     assertThat(parties.get(NODE).replies).filteredOn(each -> !each.isCancelled()).hasSize(2);
+  }
+
+  @Test
+  void aRelayWithoutCreditHandsItsBatchBackAndLosesNoMatch() {
+    forward(1);
+    var replies = parties.get(NODE).replies;
+    cutOff = FAR_HUB;
+    var random = new SplittableRandom(0);
+    int through = -1;
+    while (!replies.getFirst().isCancelled()) {
+      var matches = new Matches();
+      through++;
+      for (int each = 0; each < 50_000; each++) {
+        matches.add(0, NODE, through, 1 + random.nextLong(1L << 40));
+      }
+      answer(NODE, through, matches);
+    }
+    cutOff = -1;
+    run(10_000);
+    answer(NODE, through + 1);
+
+    assertThat(parties.get(NODE).resumedAfter).containsExactly(-1L, (long) through);
+    assertThat(heard.stream().filter(it -> it.startsWith("match")).count())
+        .isEqualTo(50_000L * (through + 1));
+    assertThat(heard.getLast()).isEqualTo("through " + (through + 1));
   }
 
   @Test

@@ -26,7 +26,8 @@ class HandshakeQueueTest {
 
   @Test
   void connectionsThatHaveClosedTakeNoPlace() {
-    IntStream.range(0, 100).forEach(member -> queue.add(() -> member >= 99, () -> begun.add(member)));
+    IntStream.range(0, 100)
+        .forEach(member -> queue.add(() -> member >= 99, () -> begun.add(member)));
 
     assertThat(begun).containsExactly(99);
   }

@@ -69,8 +69,10 @@ public record RandomCase(
 
   private static RandomCase of(long seed, String declarations) {
     Dice dice = new Dice(seed);
-    boolean extreme = seed < 0;
-    int size = extreme ? Extremes.nodes(dice) : dice.between(3, 9);
+    return of(dice, seed < 0, seed < 0 ? Extremes.nodes(dice) : dice.between(3, 9), declarations);
+  }
+
+  private static RandomCase of(Dice dice, boolean extreme, int size, String declarations) {
     List<String> nodes = IntStream.range(0, size).mapToObj(i -> "n" + i).toList();
     var topology =
         new Topology(
@@ -90,6 +92,27 @@ public record RandomCase(
         declarations,
         List.copyOf(rules),
         new RandomTrace(dice, values, declared, extremes).batches());
+  }
+
+  /**
+   * A long case on a dozen nodes or more, in which only hubs read groups. Few nodes then write to
+   * other hubs than their own, so hubs relay for each other.
+   */
+  public static RandomCase withThinFlows(long seed) {
+    RandomCase drawn =
+        firstOfLength(
+            100,
+            Integer.MAX_VALUE,
+            seed,
+            other -> of(new Dice(other), false, 12 + Math.floorMod(seed, 5), DECLARATIONS));
+    Stream<String> thin =
+        drawn.rules.stream()
+            .filter(rule -> !rule.matches(".* on t: .* expect .* at (all|front|back)\\b.*"));
+    Stream<String> relayed =
+        Stream.of(
+            "rule wide on epoch expect count[0,2](fail at all) < 9",
+            "rule far on t: open at all expect eventually[0,9] done(key == t.key) at t.far");
+    return drawn.with(Stream.concat(thin, relayed).toList(), drawn.batches);
   }
 
   /** One of all the kinds of case, by the seed. */

@@ -64,6 +64,10 @@ public enum Mode {
   SITES,
   /** As faulty, and a whole site is lost with its journals. It is checked as {@link #LOSSES} is. */
   LOST_SITE,
+  /**
+   * As faulty, with enough nodes for hubs to relay, and whole sites are cut off with their hubs.
+   */
+  RELAYED,
   /** As faulty, under rules of the whole language. */
   LANGUAGE,
   LANGUAGE_HEALTHY,
@@ -76,6 +80,7 @@ public enum Mode {
     return switch (Math.floorMod(seed, 8)) {
       case 0 -> HEALTHY;
       case 1 -> SILENT;
+      case 5 -> RELAYED;
       case 6 -> CHANGING;
       case 7 -> SIEGE;
       default -> FAULTY;

@@ -21,6 +21,7 @@ record Scenario(Mode mode, RandomCase workload, Trouble trouble, List<Change> ch
           case SITES, CHANGING, CHANGING_HEALTHY, HARSH_CHANGING -> RandomCase.lengthy(seed);
           case DECLARING -> RandomCase.lengthy(seed).withLateEvents();
           case RENDEZVOUS, RENDEZVOUS_HEALTHY, RENDEZVOUS_SILENT -> RandomCase.keyed(seed);
+          case RELAYED -> RandomCase.withThinFlows(seed);
           case GROUPS -> RandomCase.atGroups(seed);
           case HARSH, LATE_START, LOSSES, LOST_SITE -> RandomCase.ofAnyKind(seed);
           default -> RandomCase.of(seed);
@@ -40,6 +41,9 @@ record Scenario(Mode mode, RandomCase workload, Trouble trouble, List<Change> ch
     }
     if (mode == Mode.SITES || mode == Mode.LOST_SITE) {
       trouble = SiteFaults.addTo(trouble, epochs, mode.losesJournals());
+    }
+    if (mode == Mode.RELAYED) {
+      trouble = SiteFaults.addAbsencesTo(trouble, epochs);
     }
     RandomCase rules = workload;
     for (int left = mode.changesRules() ? dice.oneOf(1, 1, 2, 4) : 0; left > 0; left--) {

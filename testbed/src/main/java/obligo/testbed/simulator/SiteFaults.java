@@ -32,12 +32,37 @@ final class SiteFaults {
     return trouble.with(drawn.faults);
   }
 
-  private void strike(long atMs, boolean losesForGood) {
+  /** A site is cut off with its hubs, whose leads may move meanwhile, and come back later. */
+  static Trouble addAbsencesTo(Trouble trouble, int epochs) {
+    var drawn = new SiteFaults(trouble);
+    for (int left = drawn.dice.oneOf(1, 1, 3); left > 0; left--) {
+      drawn.cutOff(drawn.dice.below((int) Ledger.endMs(epochs)));
+    }
+    return trouble.with(drawn.faults);
+  }
+
+  private void cutOff(long atMs) {
+    List<Integer> inside = someSite();
+    int awayMs = dice.between(1_000, dice.oneOf(3_000, 15_000));
+    faults.add(new Fault(atMs, awayMs, new Fault.Partition(inside, dice.chance(0.2))));
+    for (int each : inside) {
+      if ((layout.isHub(each) || setup.replicated()) && dice.chance(0.6)) {
+        faults.add(new Fault(atMs + dice.below(awayMs), 1, new Fault.Failover(each)));
+        faults.add(new Fault(atMs + awayMs + dice.below(5_000), 1, new Fault.Failover(each)));
+      }
+    }
+  }
+
+  /** The nodes and hubs of a site that has a node. */
+  private List<Integer> someSite() {
     List<Integer> sites = setup.sites().ofParticipant();
     int site = sites.get(dice.below(layout.nodes()));
+    return IntStream.range(0, sites.size()).filter(it -> sites.get(it) == site).boxed().toList();
+  }
+
+  private void strike(long atMs, boolean losesForGood) {
     List<Integer> nodes = new ArrayList<>();
-    for (int inside :
-        IntStream.range(0, sites.size()).filter(it -> sites.get(it) == site).toArray()) {
+    for (int inside : someSite()) {
       if (layout.isHub(inside)) {
         failOver(inside, atMs);
       } else {

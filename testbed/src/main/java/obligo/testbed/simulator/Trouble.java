@@ -49,6 +49,7 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
               LATE_START,
               LOSSES,
               SITES,
+              RELAYED,
               LOST_SITE ->
               Stream.generate(() -> anyFault(dice, setup, traceOverMs))
                   .limit(dice.oneOf(0, 1, 2, 4, 8, 16, 30))
@@ -65,7 +66,7 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
   }
 
   private static Setup setup(Dice dice, int nodes, int mostPartitions, Mode mode) {
-    int partitions = dice.between(1, mostPartitions);
+    int partitions = dice.between(mode == Mode.RELAYED ? 2 : 1, mostPartitions);
     List<Integer> sites =
         new ArrayList<>(
             Stream.generate(() -> dice.below(Math.max(4, partitions))).limit(nodes).toList());

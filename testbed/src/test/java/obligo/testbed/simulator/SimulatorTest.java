@@ -31,6 +31,17 @@ class SimulatorTest {
   }
 
   @Test
+  void hubsThatRelayForEachOtherLoseNoQuestion() {
+    List<Campaign.Failure> failures = new ArrayList<>();
+    var campaign = new Campaign(Optional.of(Mode.RELAYED), failures::add);
+
+    campaign.run(0, 4);
+
+    assertThat(failures).isEmpty();
+    assertThat(campaign.verdicts()).isPositive();
+  }
+
+  @Test
   void healthyClustersGiveEveryVerdictOnTime() {
     assertEveryInvariantHolds(Mode.HEALTHY, 40);
   }
