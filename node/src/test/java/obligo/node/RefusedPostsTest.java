@@ -10,6 +10,7 @@ import java.net.http.HttpRequest;
 import java.nio.file.Path;
 import java.util.List;
 import obligo.formats.Json;
+import obligo.node.security.Grant;
 import obligo.sources.SourceStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -71,6 +72,31 @@ class RefusedPostsTest {
     }
   }
 
+  @Test
+  void soDoesOneWhoseTokenIsRevokedBeforeALeaderHearsOfIt(@TempDir Path folder) throws IOException {
+    try (var cluster = LocalServers.withSources(folder, SOURCE.replace("500ms", "5s")).startAll()) {
+      Grant role = Grant.parse("ledger:b");
+      String token = cluster.secrets.tokens().issue(role);
+      long timeMs = System.currentTimeMillis();
+      Await.until("it asks", () -> post(cluster, "a", "", record("ask", 0, timeMs)) == 200);
+      Await.until("it serves", () -> post(cluster, token, "b", "&until=" + timeMs, "") == 200);
+
+      List<String> majority = cluster.deployment().seats(1).subList(0, 2);
+      majority.forEach(cluster::stop);
+      assertThat(post(cluster, token, "b", "", record("reply", 0, timeMs + 100))).isEqualTo(503);
+      assertThat(cluster.secrets.tokens().revoke(role)).isOne();
+      majority.forEach(cluster::start);
+      Await.until(
+          "it is judged",
+          () -> {
+            String until = "&until=" + System.currentTimeMillis();
+            List.of("a", "b", "c").forEach(node -> post(cluster, node, until, ""));
+            return !verdicts(cluster).isEmpty();
+          });
+      assertThat(verdicts(cluster)).containsExactly("undecided");
+    }
+  }
+
   private static String record(String type, int id, long timeMs) {
     return "{\"type\": \"%s\", \"id\": %d, \"ts\": %d}\n".formatted(type, id, timeMs);
   }
@@ -100,12 +126,14 @@ class RefusedPostsTest {
   }
 
   private static int post(LocalServers cluster, String node, String query, String body) {
+    return post(cluster, cluster.token, node, query, body);
+  }
+
+  private static int post(
+      LocalServers cluster, String token, String node, String query, String body) {
     String path = "/v1/nodes/" + node + "/events?writer=w" + query;
     return cluster
-        .send(
-            cluster
-                .request("log-0", path, cluster.token)
-                .POST(HttpRequest.BodyPublishers.ofString(body)))
+        .send(cluster.request("log-0", path, token).POST(HttpRequest.BodyPublishers.ofString(body)))
         .statusCode();
   }
 }

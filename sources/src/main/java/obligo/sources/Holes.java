@@ -12,8 +12,9 @@ import obligo.formats.ByteWriter;
  * Posts in between may be on their way, so the hole is waited for. If the writer's {@link Rhythm}
  * was steady they may have been dropped, so what stays empty ends as a gap.
  *
- * <p>A writer may stand still for its source. So after a {@link Hold}, a leap suggests a loss only
- * if the writer was silent for too long even without the time of the hold.
+ * <p>A writer may stand still while it waits for its source. It shows that by ending its silence
+ * with the post at which it stood, and with no longer backlog. Only then is its wait taken off the
+ * leap that follows.
  *
  * <pre>
  * habit = pause runFrom stepsOfRun silence isDoubted
@@ -61,7 +62,15 @@ final class Holes {
     /** The hold's stamp at its last post. */
     long heardStampMs;
 
-    boolean wasHeld;
+    /** It stood at this time of its own, and waited so long for the source. */
+    long stoodAtMs;
+
+    long waitedMs;
+
+    /** How much of a leap from that time its wait explains. */
+    long waitAt(long timeMs) {
+      return timeMs - stoodAtMs <= rhythm.slackMs() ? waitedMs : 0;
+    }
   }
 
   private final SourceState state;
@@ -82,7 +91,6 @@ final class Holes {
       known.posts = POSTS_TO_KNOW_A_WRITER;
       known.heardMs = reachedMs;
       known.heardStampMs = state.hold.stampMs() - habit.silenceMs;
-      known.wasHeld = true;
       if (habit.isDoubted) {
         doubt(known, state.writersTimeMs(nowMs), nowMs);
       }
@@ -91,9 +99,6 @@ final class Holes {
   }
 
   void advanceTo(long nowMs) {
-    if (state.hold.reason().isPresent()) {
-      writers.values().forEach(it -> it.wasHeld = true);
-    }
     if (Math.abs(nowMs - notedMs) >= NOTE_EVERY_MS) {
       notedMs = nowMs;
       List.copyOf(state.habits.view().keySet()).stream()
@@ -111,7 +116,7 @@ final class Holes {
 
   private void noteHabit(String writer, Writer known, long nowMs) {
     Rhythm rhythm = known.rhythm;
-    long silenceMs = state.hold.stampMs() - known.heardStampMs;
+    long silenceMs = unheldSilenceMs(known);
     boolean isSilent = silenceMs > rhythm.slackMs();
     boolean isDoubted = nowMs < known.doubtedUntilMs;
     if (!rhythm.isSteady() && !isDoubted && (isSilent || rhythm.stepsOfRun() < 2)) {
@@ -183,16 +188,41 @@ final class Holes {
     if (timesMs.length > 0 || pauseMs > 0) {
       known.rhythm = known.rhythm.afterAPauseOf(pauseMs);
     }
+    long statedMs = Math.max(newestMs, untilMs);
+    boolean isLive = Rhythm.isLive(statedMs, clockMs, latenessMs);
+    noteAnyWait(known, statedMs, isLive, clockMs);
     known.heardMs = clockMs;
     known.heardStampMs = state.hold.stampMs();
-    known.wasHeld = state.hold.reason().isPresent();
-    long statedMs = Math.max(newestMs, untilMs);
     if (statedMs > reachedMs) {
-      known.rhythm =
-          known.rhythm.afterAStepTo(statedMs, Rhythm.isLive(statedMs, clockMs, latenessMs));
+      // A steady writer's backlog is no history, and its end may have been dropped.
+      known.rhythm = known.rhythm.afterAStepTo(statedMs, isLive || known.rhythm.isSteady());
       known.posts++;
     }
     noteHabit(writer, known, nowMs);
+  }
+
+  /** A post that is hardly older than usual shows a wait only while the source is held. */
+  private void noteAnyWait(Writer known, long statedMs, boolean isLive, long clockMs) {
+    long reachedMs = known.rhythm.reachedMs();
+    long slackMs = known.rhythm.slackMs();
+    long waitMs = isLive ? heldSilenceMs(known, clockMs) : clockMs - known.heardMs;
+    boolean stoodStill = reachedMs > 0 && Math.abs(statedMs - reachedMs) <= slackMs;
+    if (stoodStill && waitMs > slackMs && (isHeld() || !isLive)) {
+      known.waitedMs = known.waitAt(reachedMs) + waitMs;
+      known.stoodAtMs = reachedMs;
+    }
+  }
+
+  private long heldSilenceMs(Writer known, long clockMs) {
+    return clockMs - known.heardMs - unheldSilenceMs(known);
+  }
+
+  private long unheldSilenceMs(Writer known) {
+    return state.hold.stampMs() - known.heardStampMs;
+  }
+
+  private boolean isHeld() {
+    return state.hold.reason().isPresent();
   }
 
   /**
@@ -225,9 +255,13 @@ final class Holes {
     if (lengthMs <= slackMs) {
       return lengthMs;
     }
+    long waitedMs = known.waitAt(fromMs);
+    // What happened during the wait may come in several posts, with leaps between them.
+    known.stoodAtMs = toMs;
+    known.waitedMs = Math.max(0, waitedMs - lengthMs);
     boolean isALoss =
-        known.rhythm.suggestsALoss(lengthMs, Frontiers.SILENT_AFTER_MS)
-            && (!known.wasHeld || isALossDespiteTheHold(known, toMs));
+        known.rhythm.suggestsALoss(lengthMs - waitedMs, Frontiers.SILENT_AFTER_MS)
+            && !hasEndedAcrossAHold(known, toMs, nowMs);
     boolean isGap = isALoss || nowMs < known.doubtedUntilMs;
     boolean isAwaited =
         known.posts >= POSTS_TO_KNOW_A_WRITER
@@ -238,22 +272,24 @@ final class Holes {
       state.doubts.add(
           new Doubts.Doubt(writer, fromMs, toMs, marginMs, slackMs, isGap, List.of()), nowMs);
     }
-    known.rhythm = known.rhythm.withoutItsRun();
+    // A leap just after an outage of the source says nothing of the writer's habits.
+    if (isGap || !isHeld() || !known.rhythm.isSteady()) {
+      known.rhythm = known.rhythm.withoutItsRun();
+    }
     if (isALoss) {
       doubt(known, state.writersTimeMs(nowMs), nowMs);
     } else if (isGap && fromMs < known.endOfBacklogMs - slackMs) {
       // Were a later leap to renew it, a writer that has slowed down would be doubted for ever.
       doubt(known, known.endOfBacklogMs, nowMs);
     }
-    // A leap just after an outage of the source says nothing of the writer's habits.
-    return isGap || state.hold.reason().isPresent() ? 0 : lengthMs;
+    return isGap || isHeld() ? 0 : lengthMs;
   }
 
   /** What has ended without a silent writer that the source knows is a gap already. */
-  private boolean isALossDespiteTheHold(Writer known, long toMs) {
-    long unheldMs = state.hold.stampMs() - known.heardStampMs;
-    return known.rhythm.suggestsALoss(unheldMs, Frontiers.SILENT_AFTER_MS)
-        && toMs - state.sealedUntilMs() > known.rhythm.slackMs();
+  private boolean hasEndedAcrossAHold(Writer known, long toMs, long nowMs) {
+    long slackMs = known.rhythm.slackMs();
+    return heldSilenceMs(known, state.writersTimeMs(nowMs)) > slackMs
+        && toMs - state.sealedUntilMs() <= slackMs;
   }
 
   private void doubt(Writer known, long endOfBacklogMs, long nowMs) {

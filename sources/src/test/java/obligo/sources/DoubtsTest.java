@@ -280,6 +280,7 @@ class DoubtsTest {
         .forEach(second -> node.post("a", sale(second, second * 1_000L)));
     tickUntil(node, 240_000);
     node.nowMs += 30_000;
+    node.post("a", record("tick", 0, 241_000));
     tickUntil(node, 330_000);
     assertThat(node.gaps()).isEmpty();
     assertThat(node.sealedUntilMs()).isEqualTo(327_000);

@@ -35,6 +35,74 @@ class DroppedPostsTest {
     }
   }
 
+  /** Each hole is long enough only with the time for which the source was away or held. */
+  @ParameterizedTest
+  @CsvSource({
+    "failover, 30000, 3000, 46000",
+    "failover, 38000, 0, 42000",
+    "failover, 30000, 40000, 90000",
+    "stall, 30000, 14000, 46000",
+    "refusal, 32000, 0, 46000"
+  })
+  void noHoldIsTakenOffTheHoleOfAWriterThatSentNothingAgain(
+      String fault, long faultMs, long outageMs, long backMs) {
+    for (String members : KINDS) {
+      TestNode node = steady(members);
+      node.runUntil(faultMs);
+      switch (fault) {
+        case "failover" -> node.failOverFor(outageMs);
+        case "stall" -> node.nowMs += outageMs;
+        default -> node.refuse("b", "");
+      }
+      node.runUntil(backMs - 1_000);
+      tickUntil(node, 150_000);
+      assertThat(node.gaps()).as(members).startsWith(28_000L).endsWith(backMs + 2_000);
+    }
+  }
+
+  /** The posts are those that it sends after an outage, or a cut, from 30 s to 50 s. */
+  @ParameterizedTest
+  @CsvSource({
+    "31 32 33 34 35 36 37 38 39 40 41 42 43 44 45 46 47 48 49 50, 51, false",
+    "50 49 48 47 46 45 44 43 42 41 40 39 38 37 36 35 34 33 32 31, 51, false",
+    "31, 51, false",
+    "30, 51, false",
+    "31 36 48, 51, false",
+    "31 32 33 34 35 36, 51, true",
+    "31, 65, true",
+    "20, 51, true"
+  })
+  void aWaitExplainsAHoleOnlyIfItsWriterStoodStill(String posts, long backS, boolean isGap) {
+    for (String members : KINDS) {
+      for (boolean isOutage : List.of(true, false)) {
+        TestNode node = steady(members);
+        if (isOutage) {
+          node.failOverFor(20_000);
+        }
+        node.runUntil(50_000);
+        for (String second : posts.split(" ", -1)) {
+          node.post("a", record("tick", 0, Long.parseLong(second) * 1_000));
+        }
+        node.runUntil(backS * 1_000 - 1_000);
+        tickUntil(node, 120_000);
+        assertThat(node.gaps().contains(45_000L)).as(members + isOutage).isEqualTo(isGap);
+        assertThat(node.gaps().isEmpty()).as(members + isOutage).isEqualTo(!isGap);
+      }
+    }
+  }
+
+  @Test
+  void aShortHoleAtAFailoverHidesNoLongOneAfterIt() {
+    for (String members : KINDS) {
+      TestNode node = steady(members);
+      node.failOverFor(4_000);
+      tickUntil(node, 35_000);
+      node.runUntil(47_000);
+      tickUntil(node, 120_000);
+      assertThat(node.gaps()).as(members).contains(40_000L);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {27_000, 28_000, 35_000})
   void aFailoverThatAWriterDoesNotNoticeEndsNoRun(long failoverMs) {

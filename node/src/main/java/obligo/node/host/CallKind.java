@@ -21,7 +21,8 @@ enum CallKind {
   CLOSE_WITNESS,
   SURVIVOR,
   STREAM,
-  CONTROL_RELAY;
+  CONTROL_RELAY,
+  REFUSAL;
 
   private static final CallKind[] ALL = values();
 

@@ -98,6 +98,7 @@ public final class Host implements AutoCloseable {
   private final IngestLease lease;
   private final ClockCalls clockCalls;
   private final SilenceCalls silences;
+  private final RefusalCalls refusals;
   private final StreamCalls streams;
   private final AgreedClock clock;
   private volatile Optional<ChunkDates> chunkDates = Optional.empty();
@@ -160,6 +161,7 @@ public final class Host implements AutoCloseable {
     clock =
         new AgreedClock(
             peers(), clockCalls::timeAt, () -> System.nanoTime() / 1_000_000, timeOfDayMs);
+    refusals = new RefusalCalls(name, this::journal, clock, lost.sparing(calls));
     streams = new StreamCalls(lost.sparing(calls));
     control = new ControlCalls(name, cluster, lost.sparing(calls), new HostHealth(jvm, copy));
     lease =
@@ -388,6 +390,7 @@ public final class Host implements AutoCloseable {
       case ORIGIN -> OriginCalls.serve(request, time);
       case CALL_BACK -> CallBacks.serve(caller, monitoring);
       case STREAM -> streams.serve(request);
+      case REFUSAL -> refusals.serve(request);
       case SILENCE -> silences.serve(request);
       case CLOSE_WITNESS ->
           CloseWitnesses.serve(
@@ -424,6 +427,10 @@ public final class Host implements AutoCloseable {
 
   public boolean watchesTheSinks() {
     return partition(0).filter(Replica::leading).isPresent();
+  }
+
+  public RefusalCalls refusals() {
+    return refusals;
   }
 
   public StreamCalls streams() {

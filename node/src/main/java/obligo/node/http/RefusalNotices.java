@@ -6,12 +6,10 @@ import java.io.IOException;
 import java.net.URLEncoder;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import obligo.node.host.Host;
-import obligo.node.host.JournalReplica;
 import obligo.node.host.NodeSource;
 import obligo.sources.RefusedPost;
 import obligo.sources.UntoldRefusals;
@@ -19,7 +17,8 @@ import obligo.sources.UntoldRefusals.Notice;
 
 /**
  * Tells a node's leader of the posts that this process has refused, again and again until one has
- * saved the news. A notice is a post with the writer's own token, so a stranger can make no gap.
+ * saved the news. A notice is a post with the writer's own token, so a stranger can make no gap. If
+ * that token has been revoked since this process checked it, the process vouches for the news.
  */
 final class RefusalNotices {
   /** The parameter that makes a post a notice, and gives the reason of the refusal. */
@@ -60,12 +59,7 @@ final class RefusalNotices {
   /** Takes in another process's notice. */
   NodeSource.Answer hear(Request request, NodeSource source) throws IOException {
     String body = new String(request.body(MOST_BYTES, "a notice is far smaller"), UTF_8);
-    return hear(String.valueOf(request.parameters().get(REFUSED)), body, source);
-  }
-
-  private NodeSource.Answer hear(String why, String body, NodeSource source) {
-    long latestMs = host.clock().nowMs() + source.source().timing().maxAheadMs();
-    return source.refusedEarlier(why, Notice.parse(body, latestMs));
+    return host.refusals().hear(String.valueOf(request.parameters().get(REFUSED)), body, source);
   }
 
   /** This never blocks. The result says when it has first tried. */
@@ -75,7 +69,7 @@ final class RefusalNotices {
 
   /** The same where the token may be a stranger's, which only a leader that knows it can say. */
   void tellUnchecked(int node, String why, RefusedPost post, String token) {
-    ledHere(node).ifPresent(source -> source.refused(why));
+    host.refusals().ledHere(node).ifPresent(source -> source.refused(why));
     var _ = tell(new Sender(node, token, false), why, post);
   }
 
@@ -124,9 +118,7 @@ final class RefusalNotices {
 
   /** Returns false if another attempt may do better. */
   private boolean send(Sender sender, Notice notice) {
-    Optional<NodeSource> here = ledHere(sender.node).filter(_ -> sender.isChecked);
-    if (here.isPresent()
-        && hear(notice.why(), notice.body(), here.get()) instanceof NodeSource.Saved) {
+    if (vouches(host.name(), sender, notice)) {
       return true;
     }
     String target =
@@ -139,9 +131,12 @@ final class RefusalNotices {
     for (String seat : host.cluster().seats().of(sender.node)) {
       try (PeerAnswer answer = peers.call(seat, target, notice.body(), sender.token, SILENCE_MS)) {
         int status = answer.status();
+        boolean isDenied = status == 401 || status == 403;
+        if (status == 200 || status == 409 || (isDenied && vouches(seat, sender, notice))) {
+          return true;
+        }
         // One seat's file of tokens may be older than the leader's.
-        denials += status == 401 || status == 403 ? 1 : 0;
-        if (status == 200 || status == 409 || denials > 1) {
+        if (isDenied && !sender.isChecked && ++denials > 1) {
           return true;
         }
       }
@@ -149,7 +144,7 @@ final class RefusalNotices {
     return false;
   }
 
-  private Optional<NodeSource> ledHere(int node) {
-    return host.journal(node).filter(JournalReplica::leading).flatMap(JournalReplica::source);
+  private boolean vouches(String seat, Sender sender, Notice notice) {
+    return sender.isChecked && host.refusals().vouch(seat, sender.node, notice, SILENCE_MS);
   }
 }

@@ -57,11 +57,11 @@ final class SimulatedShipper extends SimulatedWriter {
   }
 
   /** Only a long hole in the times of a steady writer shows this, and {@code until} makes none. */
-  void dropAllFor(long ms, boolean wasSteady, long heldMs) {
+  void dropAllFor(long ms, boolean wasSteady) {
     dropsUntilMs = Math.max(dropsUntilMs, time.nowMs() + ms);
     long longHoleMs =
         Math.max(10_000, 11 * (habits.periodMs + disorderMs)) + habits.periodMs + disorderMs;
-    dropsUnnoticed = !wasSteady || habits.isSeldom || !habits.ticks || ms - heldMs < longHoleMs;
+    dropsUnnoticed = !wasSteady || habits.isSeldom || !habits.ticks || ms < longHoleMs;
   }
 
   private void flush() {

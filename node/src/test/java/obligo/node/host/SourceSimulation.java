@@ -51,6 +51,7 @@ final class SourceSimulation {
   /** Ways in which a writer loses posts for good, or is locked out, and a process sees it. */
   enum Loss {
     A_HOLE_ACROSS_A_FAILOVER,
+    A_HOLE_IN_A_LONG_OUTAGE,
     POSTS_THAT_GOT_503,
     A_BAD_LINE_THAT_SHARES_ITS_TIME,
     A_TOKEN_REVOKED_AFTER_A_FAILOVER
@@ -194,8 +195,8 @@ final class SourceSimulation {
         time.after(Math.min(ms, 1200), () -> writer.cutOffFor(time.oneIn(2) ? 0 : ms - 1200));
       }
       case DROP_POSTS -> {
-        ((SimulatedShipper) writer).dropAllFor(ms, /* wasSteady= */ time.nowMs() == warmUpMs, 0);
-        // A long outage could pass for the reason of the hole. A Loss has a short one.
+        ((SimulatedShipper) writer).dropAllFor(ms, /* wasSteady= */ time.nowMs() == warmUpMs);
+        // A hole that meets another fault is a Loss.
         time.runFor(ms + 2000);
       }
       case SPOIL_A_LINE -> writer.hasABadLine = true;
@@ -235,10 +236,14 @@ final class SourceSimulation {
     allIsWellMs = time.nowMs() + ms;
     switch (chosen) {
       case A_HOLE_ACROSS_A_FAILOVER -> {
-        // The leader's death may hold the source for a retry, and so may its silence.
-        writer.dropAllFor(ms, /* wasSteady= */ true, cluster.source.timing().retryMs() + 3000);
+        writer.dropAllFor(ms, /* wasSteady= */ true);
         time.runFor(time.between(100, ms));
         cluster.kill(cluster.leadersNumber(), 1000);
+      }
+      case A_HOLE_IN_A_LONG_OUTAGE -> {
+        writer.dropAllFor(ms, /* wasSteady= */ true);
+        time.runFor(time.between(100, 2000));
+        cluster.killAll(ms - time.between(0, 10_000));
       }
       case POSTS_THAT_GOT_503 -> {
         writers.forEach(it -> ((SimulatedShipper) it).dropsRefusedPosts = true);
