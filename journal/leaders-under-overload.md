@@ -46,6 +46,7 @@ Four more things ended a lead, and each now allows for the slowdown:
 ## Handing back, and stopping
 
 The lead goes back to seat 0 only if that is warm and its slowdown is at most 3, or after a minute a quarter of the stand-in's.
+That left two monitors in one process for good where all machines stayed full: `KafkaUnderFaultsTest` waited ten minutes in vain, at a load of 87 on 32 cores, with every verdict given. So a stand-in that keeps up also hands back after a minute, to a seat with at most twice its slowdown.
 A restart used to skip the warm-up, since its replica sets await it. It still serves at once, and now warms up in the background, pausing while it has no room. If it has to lead meanwhile, real work warms it instead.
 Warming up before serving was rejected: its sets would have two copies for a minute longer.
 

@@ -23,8 +23,13 @@ final class Succession {
 
   private static final int MAX_LAG_ENTRIES = 8;
 
-  /** Two processes on machines that are equally full can differ by half of this. */
-  private static final int FAR_LESS = 4;
+  /** Two processes on machines that are equally full can differ so many times in slowdown. */
+  private static final int ALIKE = 2;
+
+  private static final int FAR_LESS = 2 * ALIKE;
+
+  /** How a leader that is not seat 0 is doing. */
+  record StandIn(long ledNanos, int slowdown, boolean isCatchingUp) {}
 
   private final Peers peers;
   private final long steadyNanos;
@@ -64,7 +69,8 @@ final class Succession {
     if (!fitToLead) {
       boolean _ = handToAnyFit(member);
     } else if (peers.seat() != 0 && isTimeToHandBack(ledNanos, member.isHostCatchingUp())) {
-      boolean _ = handTo(member, 0, steadyNanos, heir -> isWorthHandingBack(heir, ledNanos));
+      var self = new StandIn(ledNanos, peers.detector().ownSlowdown(), member.isHostCatchingUp());
+      boolean _ = handTo(member, 0, steadyNanos, heir -> isWorthHandingBack(heir, self));
     }
   }
 
@@ -74,11 +80,17 @@ final class Succession {
         .anyMatch(willDo -> peers.others().stream().anyMatch(it -> handTo(member, it, 0, willDo)));
   }
 
-  /** A handover costs a replay, which must not fall to a process that is slower than this one. */
-  boolean isWorthHandingBack(Pulse heir, long ledNanos) {
-    boolean isFarLessStarved =
-        ledNanos > catchingUpNanos && FAR_LESS * heir.slowdown() <= peers.detector().ownSlowdown();
-    return heir.isWarm() && (heir.hasRoom() || isFarLessStarved);
+  /**
+   * A handover costs a replay, which must not fall to a process that could not keep up. Where all
+   * machines are full for good, a stand-in that keeps up shows that one like it would too.
+   */
+  boolean isWorthHandingBack(Pulse heir, StandIn self) {
+    boolean wouldDoAsWell =
+        self.isCatchingUp()
+            ? FAR_LESS * heir.slowdown() <= self.slowdown()
+            : heir.slowdown() <= ALIKE * self.slowdown();
+    return heir.isWarm()
+        && (heir.hasRoom() || (self.ledNanos() > catchingUpNanos && wouldDoAsWell));
   }
 
   /** Whether a stand-in that has led for so long gives the lead back, if seat 0 is fit. */

@@ -34,4 +34,23 @@ class SuccessionTest {
     assertThat(succession.isTimeToHandBack(Duration.ofSeconds(ledSeconds).toNanos(), isCatchingUp))
         .isEqualTo(handsBack);
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "5, 3, 1, true, true",
+    "59, 5, 5, false, false",
+    "61, 5, 5, false, true",
+    "61, 11, 5, false, false",
+    "61, 5, 5, true, false",
+    "61, 5, 20, true, true"
+  })
+  void onFullMachinesAStandInThatKeepsUpHandsBackToItsLikeAfterAMinute(
+      int ledSeconds, int ofSeatZero, int ofTheStandIn, boolean isCatchingUp, boolean handsBack) {
+    var standIn =
+        new Succession.StandIn(
+            Duration.ofSeconds(ledSeconds).toNanos(), ofTheStandIn, isCatchingUp);
+
+    assertThat(succession.isWorthHandingBack(new Pulse(ofSeatZero, true, 0), standIn))
+        .isEqualTo(handsBack);
+  }
 }
