@@ -146,6 +146,8 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Starting at the full rate](cold-start.md)
 - [What a packet costs on the wire](link-bytes.md)
 - [Datagrams between monitors](datagrams.md)
+- [Lost last packets](lost-last-packets.md)
+- [Cheaper handshakes](cheaper-handshakes.md)
 
 ## Watching and explaining
 
@@ -167,6 +169,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [A hub whose members lag](many-laggards.md)
 - [Attacking totals, the gate and a hub's laggards](attacking-totals-the-gate-and-laggards.md)
 - [Relaying between hubs](relaying-between-hubs.md)
+- [The owner that seemed stuck](the-owner-that-seemed-stuck.md)
 - [Late verdicts with nothing failing](late-in-the-simulator.md)
 - [Generating Meridian, and judging it at five million verdicts a second](synthetic-workload.md)
 - [Checking and timing every verdict of any workload](checking-any-folder.md)

@@ -1,6 +1,6 @@
 # Verdicts are late at full size
 
-**Still open.** With 400 nodes on 200 virtual cores, Meridian misses five epochs for more than one verdict in a hundred, and recovers slowly from the absence of a site and from a power cut. After a site's absence, one node once stalled for 200 s.
+**Still open.** With 400 nodes on 200 virtual cores, Meridian misses five epochs for more than one verdict in a hundred, and recovers slowly from the absence of a site and from a power cut. After a site's absence of 15 s, [all owners took 40 s more](../the-owner-that-seemed-stuck.md) to clear their backlog.
 A workload whose rules search a group of 348 nodes overloads the eight hubs that `place` gives it, and falls minutes behind.
 Give the machines more cores, and keep other work off them. No test shows it, since one machine cannot hold such a cluster.
 
