@@ -135,6 +135,8 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Changing rules at one epoch everywhere](changing-rules.md)
 - [One control log](one-control-log.md)
 - [Adding nodes, fields and states to a running cluster](live-change.md)
+- [Changing sources through the control log](changing-sources.md)
+- [Starting rules without their history](starting-rules-now.md)
 - [What added nodes and states broke](what-added-nodes-broke.md)
 - [Moving replicas](moving-replicas.md)
 - [Changing certificates with no outage](changing-certificates.md)

@@ -14,6 +14,7 @@ from functools import partial
 from . import accounts
 from .driver import PATIENCE_S
 from .ledger import encode
+from .sources import SourceAmender
 from .web import FAILURES, Caller, bearer, connect
 from .workload import EPOCH_S
 
@@ -444,6 +445,20 @@ class Nemesis:
                 self._strike(victim, how, outage_s)
                 self._driver.await_health()
 
+    def strike_change_of_sources(self, how):
+        """Every source is changed, and a log leader is struck just then. Next time it is a node, which misses the change."""
+        amender = SourceAmender(self._deployment, self._driver.workload, self._driver.recorder, self._random.random())
+        for kind, outage_s in (("log", 2), (self._random.choice(KINDS[:2]), OUTAGE_S)):
+            victim, version = self._group(kind)[:1], self._driver.newest_version()["version"] + 1
+            with self._fault(f"a {kind} leader is {how} as the sources change", self._everyone), ThreadPoolExecutor() as pool:
+                change = pool.submit(amender.change_to, version)
+                time.sleep(self._random.uniform(0, 0.25))
+                self._strike(victim, how, outage_s)
+                change.result()
+                self._driver.wait_for(f"every source goes by version {version}", lambda: all(
+                    (node.get("source") or {}).get("settings_version") == version for node in self._status()["nodes"]))
+                self._driver.await_health()
+
     # --- Disks
 
     def _spoil(self, victim, how):
@@ -728,6 +743,7 @@ SCENARIOS = {
     "hubs": [*(partial(N.strike_hubs, how=how) for how in BLOWS), N.part_hubs],
     "machine": [N.cut_off_shared_machine],
     "amend": [partial(N.strike_change, how=how, after_s=after_s) for after_s in (0, DECLARING_S) for how in BLOWS],
+    "amend-sources": [partial(N.strike_change_of_sources, how=how) for how in BLOWS],
     "closing": [N.closing_storm],
     "absence": [N.long_absence],
     "disk": [fault for how in ("empty", "old", "torn", "corrupted") for fault in each(N.bad_disk, KINDS[1:], how=how)],
@@ -747,5 +763,5 @@ SCENARIOS = {
     "loss-gap": [*each(N.lose_only_disk, KINDS[:2], how="old", repair="gap"), *each(N.lose_only_disk, KINDS[:2], how="empty", repair="gap")],
     "loss-blackout": [partial(N.lose_two_disks_in_blackout, repair=repair) for repair in ("resend", "resend", "gap")],
 }
-ONLY_WITH = {**dict.fromkeys(["disk", "amnesia", "relapse", "replace", "return", "move", "depose", "takeover"], "replicated"),
+ONLY_WITH = {**dict.fromkeys(["disk", "amnesia", "relapse", "replace", "return", "move", "depose", "takeover", "amend-sources"], "replicated"),
              **dict.fromkeys(["loss", "loss-gap", "loss-blackout", "replace-running"], "local")}

@@ -116,6 +116,9 @@ def parse_options():
         parser.error(f"{options.scenario} needs --sites 3 or more and --apart. It changes the rules itself, so it goes with no others, or --orders")
     if options.scenario == "site-lost" and not (options.retention and options.lean):
         parser.error("site-lost needs a --retention, to see journals trimmed, and --lean")
+    if options.scenario == "amend-sources" and options.change_rules:
+        parser.error("amend-sources changes the rules itself")
+    options.sources = options.sources or ("http" if options.scenario == "amend-sources" else None)
     options.sources = "kafka" if options.scenario in KAFKA_FAULTS else options.sources
     if options.sources and (options.scenario not in (*SCENARIOS, *KAFKA_FAULTS) or options.scenario in ("closing", "overload") or options.step
                             or options.orders or options.halts or options.explain):

@@ -4,6 +4,7 @@ What the node must make of the records is recorded as its batches, each at the f
 So all the checks of a ledger's node apply, and a seal that comes sooner is a guess.
 """
 import itertools
+import json
 import random
 import threading
 import time
@@ -12,6 +13,7 @@ from datetime import datetime, timedelta, timezone
 from typing import Optional
 from urllib.parse import urlencode
 
+from .amender import Amender
 from .delay_checks import GRACE_S
 from .driver import Driver
 from .ledger import TRY_AGAIN, encode
@@ -47,6 +49,14 @@ def source_settings(node, kind):
         return {"from": "kafka", **common, "topic": node, "properties": "kafka.properties", **({"idle": "cut"} if kind == "cut" else {})}
     return {"from": "http", **common, **({} if kind == "keyed" else {"id": "/meta/id"}), "retry": f"{RETRY_S}s",
             "writers": "any" if kind in ("any", "seldom") else names}
+
+
+class SourceAmender(Amender):
+    """Each change also starts its rules at once, says who made it, and alters every source in a way that may cost no verdict."""
+
+    def _post(self, version, addition="", caller=None, **fields):
+        sources = [{**source_settings(node, kind), "max_ahead": f"{60 + version}s"} for node, kind in self._deployment.business.sources.items()]
+        return super()._post(version, addition, caller, **fields, sources=json.dumps({"sources": sources}), start="now", by="the fault check", why=f"<{version}>")
 
 
 def as_time(time_us: int) -> str:

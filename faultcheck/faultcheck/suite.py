@@ -105,6 +105,8 @@ FEATURES = {
     "disk-posts": f"--scenario disk {POSTED} --calm 7",
     "pause-keyed": f"--scenario pause {POSTED} --sources keyed",
     "crash-keyed": f"--scenario crash {POSTED} --sources keyed",
+    "amend-posts": f"--scenario amend-sources {POSTED}",
+    "amend-exact": f"--scenario amend-sources {POSTED} --sources exact",
     "growth": "--scenario growth --nodes 4 --rate 200 --lean",
     "storm-exact": f"--scenario storm {POSTED} --sources exact --seconds 100",
     "move": "--scenario move --nodes 5 --rate 400",

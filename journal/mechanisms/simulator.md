@@ -30,6 +30,7 @@ same cluster with everything going wrong, chosen by a seed.
 | `faulty` | packets are lost, repeated, reordered and held for seconds. Partitions, one-way too. Pauses. Crashes of nodes, of hubs and of everything at once, where a command in flight may or may not commit. Failovers that leave the old leader running. Lost local disks. Ledgers that stall or run far ahead. Clocks that are wrong in offset and in rate |
 | `siege` | the same, but one node and one hub are hit up to 60 times in quick succession, under rules that must remember their past |
 | `changing` | as `faulty`, on a longer trace, while up to four operators change rules and groups, and hubs take extra blows just then |
+| `starting_now`, `language_starting_now` | as `changing` and `language_changing`, and most changes [start every rule at once](../starting-rules-now.md). Run only when asked for |
 | `declaring` | as `changing`, and each change declares an event that journals hold before monitors know it. Run only when asked for |
 | `changing_healthy` | the same changes with no faults; every verdict must be on time. Run only when asked for |
 | `rendezvous`, `rendezvous_healthy`, `rendezvous_silent` | as `faulty`, `healthy` and `silent`, under rules that count repeated keys, with every [rendezvous](default-core.md#rendezvous) open whether or not it pays. Run only when asked for |

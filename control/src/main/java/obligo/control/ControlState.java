@@ -230,7 +230,7 @@ public final class ControlState {
   }
 
   /** The first epoch that the next version could claim. */
-  long earliestNotice() {
+  public long earliestNotice() {
     return accounts.stream()
         .mapToLong(account -> account.grant().limit())
         .reduce(rulebook.versions().getLast().start() + 1, Math::max);

@@ -21,6 +21,9 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.golden.Golden;
+import obligo.language.Amendment;
+import obligo.language.ChangeDetails;
+import obligo.language.ChangedSources;
 import obligo.language.LookBacks;
 import obligo.language.Shortfalls;
 import obligo.model.PerNode;
@@ -84,7 +87,8 @@ class GoldenControlLogTest {
         "control-log.2",
         "control-log.3",
         "control-log.4",
-        "control-log.5"
+        "control-log.5",
+        "control-log.6"
       })
   void earlierVersionsAreStillRead(String id) {
     Golden old = Golden.of(id);
@@ -137,6 +141,26 @@ class GoldenControlLogTest {
 
     assertThat(Samples.FIRST.extend(1_000, 1_005, change).version(2).starts().of(0))
         .isEqualTo(1_700);
+  }
+
+  @Test
+  void soAreTheDetailsOfAChange() {
+    var details =
+        new ChangeDetails(
+            new ChangedSources("{}", List.of(1, 4), List.of(4)),
+            true,
+            "Ana",
+            "audit 7",
+            1_800_000_000_000L);
+    byte[] change =
+        GOLDEN.sample("details", () -> Samples.amendmentTo("second").with(details).bytes());
+
+    assertThat(Samples.FIRST.extend(5, 5, change).version(2).details()).isEqualTo(details);
+    assertThat(
+            Amendment.askForTheSame(
+                change, Samples.amendmentTo("second").with(details.madeAt(1)).bytes()))
+        .isTrue();
+    assertThat(Amendment.askForTheSame(change, Samples.changeTo("second"))).isFalse();
   }
 
   @Test

@@ -41,7 +41,8 @@ public enum Format {
    * beside a restatement. Version 10 adds a batch's bookmark, and whether a late event's time is
    * exact, and one match of a count may be the total of several epochs. It adds to a position its
    * writers' habits and tokens, and the machines' monotonic clocks. Version 11 says which late
-   * events may repeat those of a lost journal, and in a position until when.
+   * events may repeat those of a lost journal, and in a position until when. From version 11 a
+   * position may say which version of the rules its settings are from.
    */
   JOURNAL(Scope.STORED, 'J', 2, 11),
 
@@ -53,7 +54,7 @@ public enum Format {
    * abandonment. Version 11 adds the verdicts of late events under rules that are no longer in
    * force. In version 12 the control log may pass on a version that a restore has put back, and an
    * owner may retract an instance. In version 13 evidence says how late its trigger came, and a met
-   * verdict may have a trigger.
+   * verdict may have a trigger. From version 13 a change of rules may have details.
    */
   VERDICT_RECORDS(Scope.STORED, 'R', 7, 13),
 
@@ -68,9 +69,10 @@ public enum Format {
 
   /**
    * The control log's commands and snapshot, and what hubs and its leader say to each other.
-   * Version 6 marks the versions of the rules that a restore has put back.
+   * Version 6 marks the versions of the rules that a restore has put back. Version 7 adds the
+   * details of a change: its sources, its time, and who made it and why.
    */
-  CONTROL_LOG(Scope.STORED, 'K', 1, 6),
+  CONTROL_LOG(Scope.STORED, 'K', 1, 7),
 
   /**
    * What a monitor of the old core saved for its successor. It is only read. Version 12 says how
@@ -125,6 +127,8 @@ public enum Format {
   /** Where the topics' old messages ended when a cluster was made. */
   OFFSETS_AT_BIRTH(Scope.EXTERNAL, 'o', 1),
 
+  /** A copy of the versions of the rules, from which the sources are known without the log. */
+  APPLIED_RULES(Scope.EXTERNAL, 'a', 1),
   /** Version 4 drops the settings of the old core. */
   DEPLOYMENT_FILE(Scope.EXTERNAL, 'D', 3, 4),
 

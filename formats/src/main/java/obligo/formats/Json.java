@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import obligo.model.BadInput;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -134,6 +135,17 @@ public final class Json {
       elements.add(read(parser, path + "[" + elements.size() + "]", memory));
     }
     return new Elements(elements);
+  }
+
+  /** As maps, lists and scalars, which are equal if two documents say the same. */
+  public Object plain() {
+    if (value instanceof Elements list) {
+      return list.inOrder.stream().map(Json::plain).toList();
+    } else if (value instanceof Members object) {
+      return object.byName.entrySet().stream()
+          .collect(Collectors.toMap(Map.Entry::getKey, it -> it.getValue().plain()));
+    }
+    return Optional.ofNullable(value);
   }
 
   /** An object's members, in the order written. */

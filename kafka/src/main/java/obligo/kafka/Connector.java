@@ -17,6 +17,7 @@ import obligo.client.Endpoints;
 import obligo.formats.Sha256;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
+import obligo.node.deployment.AppliedRules;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Directory;
 import obligo.node.deployment.KafkaDuties;
@@ -24,6 +25,8 @@ import obligo.node.deployment.ProcessSpec;
 import obligo.node.security.Secrets;
 import obligo.sources.Sink;
 import obligo.sources.Source;
+import obligo.sources.SourceHistory;
+import obligo.sources.SourceSettings;
 import obligo.sources.Sources;
 import obligo.storage.NativeLibraries;
 import org.slf4j.Logger;
@@ -75,19 +78,21 @@ public final class Connector {
   private void start() throws IOException {
     Path folder = Path.of(deployment.rules());
     WorkloadFolder workload = WorkloadFolder.loadStored(folder);
-    Sources sources = Sources.of(workload);
+    SourceHistory history = AppliedRules.sourcesOf(deployment, workload);
+    Sources sources = history.sources();
     var duties = new KafkaDuties(deployment, sources);
     List<Thread> threads = new ArrayList<>();
     Map<Clients, BrokerWatch> watches = new HashMap<>();
-    for (int node : duties.nodesOf(local)) {
-      String name = workload.topology().nodes().get(node);
-      Source source = sources.at(node).orElseThrow();
+    for (int node : duties.readyNodesOf(local)) {
+      String name = deployment.names().name(node);
+      SourceSettings settings = history.at(node).orElseThrow();
+      Source source = settings.source();
       Endpoints any = endpoints(duties.tokenOf(node));
       var leader = new LocalLeader(any, localSeatsOf(node), "/v1/nodes/" + name + "/topic");
       var clients = new Clients(source.requireKafka().topic(), folder);
       BrokerWatch watch = watches.computeIfAbsent(clients, BrokerWatch::new);
       threads.add(
-          new Thread(new TopicReader(name, source, beginningMs(source), watch, leader), name));
+          new Thread(new TopicReader(name, source, beginningMs(settings), watch, leader), name));
     }
     watches.forEach((of, watch) -> threads.add(new Thread(watch, "watch " + of.topic().name())));
     for (Sink sink : duties.sinksOf(local)) {
@@ -116,18 +121,21 @@ public final class Connector {
         HexFormat.of().formatHex(Sha256.of("sink " + deployment.digestSecret()), 0, Long.BYTES),
         deployment.settings().incarnation(),
         deployment.partitions().size(),
-        namesOf(sources.nodes(), workload),
-        namesOf(sources.nodesWithTopics(), workload),
+        namesOf(sources.nodes()),
+        namesOf(sources.nodesWithTopics()),
         sources.sinks().stream().map(Sink::topic).toList(),
         workload.ruleSet().schema());
   }
 
-  private static Set<String> namesOf(List<Integer> nodes, WorkloadFolder workload) {
-    return Set.copyOf(nodes.stream().map(workload.topology().nodes()::get).toList());
+  private Set<String> namesOf(List<Integer> nodes) {
+    return Set.copyOf(nodes.stream().map(deployment.names()::name).toList());
   }
 
-  private long beginningMs(Source source) {
-    return source.times().startMs(deployment.settings().timetable().firstEpoch());
+  private long beginningMs(SourceSettings settings) {
+    return settings
+        .source()
+        .times()
+        .startMs(settings.firstEpoch(deployment.settings().timetable().firstEpoch()));
   }
 
   private Supplier<List<URI>> localSeatsOf(int participant) {

@@ -55,7 +55,8 @@ public record Amendment(RuleSet next, Difference difference, byte[] bytes) {
             runs(base.rules(), compilation.passages()),
             difference.abandoned(),
             LookBacks.NONE,
-            Circumstances.NONE);
+            Circumstances.NONE,
+            ChangeDetails.NONE);
     byte[] bytes = RevisionCodec.write(revision);
     // Once these bytes are in the log, nothing can refuse them any more.
     RuleSet received = RevisionCodec.read(bytes).applyTo(base);
@@ -66,16 +67,28 @@ public record Amendment(RuleSet next, Difference difference, byte[] bytes) {
   }
 
   public Amendment madeIn(Circumstances circumstances) {
-    return new Amendment(next, difference, bytesWith(circumstances, bytes));
+    return new Amendment(
+        next, difference, RevisionCodec.write(RevisionCodec.read(bytes).with(circumstances)));
   }
 
-  /** Whether two changes' bytes differ in nothing but their {@link Circumstances}. */
+  public Amendment with(ChangeDetails details) {
+    return new Amendment(
+        next, difference, RevisionCodec.write(RevisionCodec.read(bytes).with(details)));
+  }
+
+  public ChangeDetails details() {
+    return RevisionCodec.read(bytes).details();
+  }
+
+  /** Whether two changes' bytes differ in nothing but their {@link Circumstances} and times. */
   public static boolean askForTheSame(byte[] one, byte[] other) {
-    return Arrays.equals(bytesWith(Circumstances.NONE, one), bytesWith(Circumstances.NONE, other));
+    return Arrays.equals(asAskedFor(one), asAskedFor(other));
   }
 
-  private static byte[] bytesWith(Circumstances circumstances, byte[] change) {
-    return RevisionCodec.write(RevisionCodec.read(change).with(circumstances));
+  private static byte[] asAskedFor(byte[] change) {
+    Revision revision = RevisionCodec.read(change);
+    return RevisionCodec.write(
+        revision.with(Circumstances.NONE).with(revision.details().madeAt(0)));
   }
 
   /** Its bytes with the look-backs that a planner has found, without which no rule waits. */

@@ -38,7 +38,8 @@ public record LookBacks(
    * A new rule that must wait long does so by itself. The whole version waits for any other: for a
    * short wait, so that usually all rules start together; for a changed rule, or events would go
    * unjudged between its two forms; and for one of {@code on start}, whose instance is at the
-   * version's first epoch.
+   * version's first epoch. A rule that has begun never waits again for what it read then, though it
+   * may have begun without it.
    *
    * @param ofBase the look-back of each of the base's rules, by number
    * @param ofNext the same for the next rule set
@@ -66,11 +67,16 @@ public record LookBacks(
           ? ofNext[number] - surelyKept <= LONG_WAIT_EPOCHS
           : ofNext[number] > ofBase[old]) {
         ofVersion = Math.max(ofVersion, ofNext[number]);
-      } else {
+      } else if (old == null || base.starts().isLate(old)) {
         ofRules.put(number, ofNext[number]);
       }
     }
     return new LookBacks(before, ofVersion, ofRules, shortfalls);
+  }
+
+  /** The same journals, and no wait. What they have dropped by then reads as a gap. */
+  public LookBacks withoutWaits() {
+    return new LookBacks(before, 0, Collections.emptySortedMap(), shortfalls.withoutWaits());
   }
 
   /** How many epochs further back the new rules read than the old. */

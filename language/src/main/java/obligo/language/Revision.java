@@ -30,7 +30,8 @@ record Revision(
     List<Run> runs,
     List<String> abandoned,
     LookBacks lookBacks,
-    Circumstances circumstances) {
+    Circumstances circumstances,
+    ChangeDetails details) {
   record File(String name, TextPatch patch) {}
 
   sealed interface Run {}
@@ -42,11 +43,15 @@ record Revision(
   record Written(int file, int from, int to, int count) implements Run {}
 
   Revision with(LookBacks other) {
-    return new Revision(digest, topology, files, runs, abandoned, other, circumstances);
+    return new Revision(digest, topology, files, runs, abandoned, other, circumstances, details);
   }
 
   Revision with(Circumstances other) {
-    return new Revision(digest, topology, files, runs, abandoned, lookBacks, other);
+    return new Revision(digest, topology, files, runs, abandoned, lookBacks, other, details);
+  }
+
+  Revision with(ChangeDetails other) {
+    return new Revision(digest, topology, files, runs, abandoned, lookBacks, circumstances, other);
   }
 
   RuleSet applyTo(RuleSet base) {

@@ -17,7 +17,7 @@ import obligo.model.BadInput;
  *
  * <pre>
  * revision  = deflate(digest topology count file... count run... count abandoned... [more])
- * more      = look-backs [present [count (node spared-from)...]]
+ * more      = look-backs [present [count (node spared-from)... {@link ChangeDetails details}]]
  * topology  = text                                     empty if it is the same
  * file      = name {@link TextPatch patch}
  * run       = 0 first count                            rules that are kept
@@ -53,12 +53,15 @@ final class RevisionCodec {
     plain.writeVarint(revision.abandoned().size());
     revision.abandoned().forEach(plain::writeText);
     boolean hasCircumstances =
-        !revision.circumstances().equals(Circumstances.NONE) || !revision.abandoned().isEmpty();
+        !revision.circumstances().equals(Circumstances.NONE)
+            || !revision.abandoned().isEmpty()
+            || !revision.details().equals(ChangeDetails.NONE);
     if (hasCircumstances || !revision.lookBacks().equals(LookBacks.NONE)) {
       revision.lookBacks().write(plain);
     }
     if (hasCircumstances) {
       revision.circumstances().write(plain);
+      revision.details().write(plain);
     }
     byte[] packed = deflate(plain);
     if (packed.length > MAX_BYTES || plain.size() > MAX_PLAIN_BYTES) {
@@ -91,9 +94,9 @@ final class RevisionCodec {
     }
     LookBacks lookBacks = in.hasMore() ? LookBacks.read(in) : LookBacks.NONE;
     Circumstances circumstances = Circumstances.read(in, !abandoned.isEmpty());
-    in.expectEnd();
+    ChangeDetails details = ChangeDetails.read(in);
     return new Revision(
-        digest, topology, files, runs, List.copyOf(abandoned), lookBacks, circumstances);
+        digest, topology, files, runs, List.copyOf(abandoned), lookBacks, circumstances, details);
   }
 
   private static void write(ByteWriter out, int... numbers) {

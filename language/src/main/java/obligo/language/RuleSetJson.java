@@ -31,10 +31,23 @@ public final class RuleSetJson {
             .map(Json::text)
             .toList();
     return Amendment.of(
-        base,
-        sources(object),
-        numbering.apply(TopologyJson.from(object.get("topology"))),
-        abandoned);
+            base,
+            sources(object),
+            numbering.apply(TopologyJson.from(object.get("topology"))),
+            abandoned)
+        .with(ChangeDetails.asked(startsNow(object), textAt("by", object), textAt("why", object)));
+  }
+
+  private static String textAt(String name, Json object) {
+    return object.find(name).map(Json::text).orElse("");
+  }
+
+  private static boolean startsNow(Json object) {
+    String start = textAt("start", object);
+    if (!start.isEmpty() && !start.equals("now")) {
+      throw object.get("start").bad("must be \"now\", or be left out");
+    }
+    return !start.isEmpty();
   }
 
   public static List<RuleFile> sources(Json object) {

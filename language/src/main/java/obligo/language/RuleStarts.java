@@ -57,13 +57,17 @@ public final class RuleStarts {
     return at < 0 ? versionStart : starts[at];
   }
 
+  boolean isLate(int rule) {
+    return of(rule) > versionStart;
+  }
+
   public boolean haveAllBegunBy(long epoch) {
     return epoch >= lastStart;
   }
 
   /** The numbers of the rules that start after the version does. */
   public IntStream lateRules() {
-    return Arrays.stream(rules).filter(rule -> of(rule) > versionStart);
+    return Arrays.stream(rules).filter(this::isLate);
   }
 
   /** No instance of this version reads an earlier epoch, and journals may have dropped those. */

@@ -33,7 +33,9 @@ public record Rulebook(List<Version> versions) {
    * @param isAdopted whether a restore had undone the version, and it was put back. It then
    *     abandons nothing. This is no part of the id
    * @param removed the names of the rules of events that earlier versions have, and this one lacks
+   * @param change the bytes that it was made from, or none for the first
    */
+  @SuppressWarnings("ArrayRecordComponent") // Versions are compared by their ids.
   public record Version(
       int number,
       long id,
@@ -44,6 +46,8 @@ public record Rulebook(List<Version> versions) {
       boolean isAdopted,
       RuleStarts starts,
       Circumstances circumstances,
+      ChangeDetails details,
+      byte[] change,
       Deferred<List<String>> removed) {
     /** The states that it adds begin at this epoch, unknown. */
     public long statesFrom() {
@@ -91,6 +95,8 @@ public record Rulebook(List<Version> versions) {
                 false,
                 RuleStarts.OF_THE_FIRST_VERSION,
                 Circumstances.NONE,
+                ChangeDetails.NONE,
+                new byte[0],
                 Deferred.of(List.of()))));
   }
 
@@ -121,6 +127,8 @@ public record Rulebook(List<Version> versions) {
             isAdopted,
             starts,
             revision.circumstances(),
+            revision.details(),
+            change,
             new Deferred<>(() -> removedIn(next.summary())));
     return new Rulebook(Stream.concat(versions.stream(), Stream.of(version)).toList());
   }
@@ -131,6 +139,11 @@ public record Rulebook(List<Version> versions) {
     digest.update(
         ByteBuffer.allocate(3 * Long.BYTES).putLong(id).putLong(notice).putLong(start).flip());
     return ByteBuffer.wrap(digest.digest(change)).getLong();
+  }
+
+  /** This book as it was when that version was its newest. */
+  public Rulebook upTo(int number) {
+    return new Rulebook(versions.subList(0, number));
   }
 
   /** The id of the newest version. */
@@ -161,7 +174,7 @@ public record Rulebook(List<Version> versions) {
    * Whether any version lists the node. One whose adding was interrupted may have a number all the
    * same, because a later one was added.
    */
-  private boolean hasListed(String node) {
+  public boolean hasListed(String node) {
     return versions.reversed().stream()
         .map(version -> version.summary().topology())
         .takeWhile(topology -> topology.number(node).isPresent())

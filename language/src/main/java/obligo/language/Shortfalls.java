@@ -82,10 +82,15 @@ public record Shortfalls(PerNode before, Wait ofVersion, SortedMap<Integer, Wait
       Wait wait = Wait.NONE;
       boolean holdsAll = rule.trigger() instanceof Trigger.OnStart;
       long most = 0;
+      // A rule that has begun never waits again for what it read then.
+      PerNode hasRead =
+          old == null || holdsAll || base.starts().isLate(old)
+              ? PerNode.everywhere(0)
+              : ofBase.apply(old);
       for (int node = 0; node < next.topology().nodes().size(); node++) {
         long first = keptFrom.of(node);
         long kept = first == 0 ? before.of(node) : Math.min(before.of(node), base.start() - first);
-        if (reads.of(node) > kept) {
+        if (reads.of(node) > Math.max(kept, hasRead.of(node))) {
           long epochs = Math.max(0, reads.of(node) - before.of(node));
           wait = wait.and(new Wait(epochs, RuleStarts.firstEpoch(first, reads.of(node), 0)));
           most = Math.max(most, reads.of(node) - kept);
@@ -99,6 +104,10 @@ public record Shortfalls(PerNode before, Wait ofVersion, SortedMap<Integer, Wait
       }
     }
     return new Shortfalls(before, ofVersion, ofRules);
+  }
+
+  Shortfalls withoutWaits() {
+    return new Shortfalls(before, Wait.NONE, Collections.emptySortedMap());
   }
 
   /** How many epochs further back the new rules read some journal than the old. */

@@ -394,6 +394,10 @@ paths:
               properties:
                 base: {type: integer, description: The version that it replaces. It must be the newest.}
                 dry_run: {type: boolean, description: Only say what would change.}
+                start: {type: [string, "null"], enum: [now, null], description: "With `now`, every rule starts with the version, and history that was not kept is unknown."}
+                sources: {type: [string, "null"], description: "The text of sources.json. Without it, every source stays as it is."}
+                by: {type: string, maxLength: 200, description: "Who makes the change, in one line."}
+                why: {type: string, maxLength: 2000, description: "The reason, in one line."}
                 abandon:
                   $ref: "#/components/schemas/Names"
                   description: Rules whose open instances become undecided. Each must be changed or removed, by this change or an earlier one.
@@ -429,6 +433,7 @@ paths:
                 properties:
                   version: {type: integer}
                   start: {type: integer, format: int64}
+                  sources: {type: [string, "null"], description: The text of sources.json.}
                   topology: {$ref: "#/components/schemas/Topology"}
                   files: {$ref: "#/components/schemas/RuleFiles"}
         "503": {$ref: "#/components/responses/Later"}
@@ -810,7 +815,7 @@ components:
         version: {type: integer, description: The newest.}
         versions:
           type: array
-          items: {type: object, required: [version, start, rules, abandoned], properties: {version: {type: integer}, start: {type: integer, format: int64}, rules: {type: integer}, abandoned: {$ref: "#/components/schemas/Names"}, late_rules: {$ref: "#/components/schemas/LateRules"}, states_from: {type: integer, format: int64, description: The epoch from which the states that it adds are followed.}}}
+          items: {type: object, required: [version, start, rules, abandoned], properties: {version: {type: integer}, start: {type: integer, format: int64}, rules: {type: integer}, abandoned: {$ref: "#/components/schemas/Names"}, late_rules: {$ref: "#/components/schemas/LateRules"}, states_from: {type: integer, format: int64, description: The epoch from which the states that it adds are followed.}, starts_now: {type: boolean}, made_at: {type: [string, "null"], format: date-time}, by: {type: [string, "null"]}, why: {type: [string, "null"]}}}
 
     RuleChange:
       type: object
@@ -820,6 +825,12 @@ components:
         start: {type: [integer, "null"], format: int64, description: The new version's first epoch.}
         extra_look_back: {type: integer, format: int64, description: How many epochs further back the new rules read. They may start that much later.}
         late_rules: {$ref: "#/components/schemas/LateRules"}
+        sources:
+          type: array
+          items: {type: object, required: [node, members, gap], properties: {node: {type: string}, members: {$ref: "#/components/schemas/Names", description: "Those that differ, or none for an added node."}, gap: {type: boolean, description: Whether its open epochs end as gaps.}}}
+        hastened:
+          $ref: "#/components/schemas/Names"
+          description: The rules that were waiting for their history, and now start with the version.
         difference:
           type: object
           required: [declared, fields, states, added, changed, reworded, removed, groups, abandoned]
@@ -1314,6 +1325,7 @@ components:
               from_ms: {type: integer, format: int64}
               until_ms: {type: integer, format: int64}
         assumes: {type: array, items: {enum: [LATENESS, ANY_WRITERS, KAFKA, PAUSES, IDLE_CUT, ARRIVAL]}, description: The assumptions that its seals rest on. Exact writers need none.}
+        settings_version: {type: integer, description: The version of the rules that gave it its settings.}
         has_old_ids: {type: boolean, description: "Whether it still knows ids from before format level 8. Until those expire, no field can be declared."}
         last_passed_over: {type: object, additionalProperties: {type: integer, format: int64}, description: "By the hash of an undeclared type, the last epoch in which it was passed over."}
         known_types:

@@ -3,6 +3,8 @@ package obligo.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -57,6 +59,24 @@ class LiveConsoleTest {
     breakARule();
 
     seesTheLogsCount();
+  }
+
+  @Test
+  void theVersionsSayWhoMadeThemAndWhyInPlainText() {
+    String change =
+        "{'base':1,'by':'<i>Ana','why':'<img src=x>','topology':{'nodes':['a','b','c']},'files':[{'name':'r','text':'event unused() %s'}]}"
+            .formatted(RULES.replace('\n', ' '))
+            .replace('\'', '"');
+    assertThat(changeRules(change.replace("Ana", "A\\nna")).body()).contains("one line");
+    Await.until("it is applied", () -> changeRules(change).statusCode() == 200);
+
+    browser.go("#/rules");
+    browser.sees(".versions tbody tr:first-child", "<i>Ana<img src=x>");
+  }
+
+  private HttpResponse<String> changeRules(String body) {
+    return cluster.send(
+        cluster.request("c", "/v1/rules", cluster.token).POST(BodyPublishers.ofString(body)));
   }
 
   private void seesTheLogsCount() {

@@ -89,6 +89,11 @@ public final class Batcher {
     return nextEpoch;
   }
 
+  /** No record has been placed in this epoch or a later one. */
+  long firstEmptyEpoch() {
+    return Math.max(nextEpoch, open.end());
+  }
+
   KnownTypes knownTypes() {
     return knownTypes;
   }

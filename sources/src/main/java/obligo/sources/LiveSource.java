@@ -329,6 +329,23 @@ public final class LiveSource {
     }
   }
 
+  /** The settings that its journal was last written by. */
+  public SourceSettings.Note notedSettings() {
+    return state.notedSettings();
+  }
+
+  /**
+   * It goes by these settings, which its next entry says. A gap covers all that was read by others,
+   * and what a writer may still have on its way. A topic keeps the rest.
+   */
+  public void noteSettings(SourceSettings.Note note, long nowMs) {
+    if (note.lastGapId() != notedSettings().lastGapId()) {
+      long readUntilMs = state.source.times().startMs(batcher.firstEmptyEpoch());
+      state.noteLoss(isOfATopic() ? readUntilMs : Math.max(readUntilMs, nowMs));
+    }
+    state.settings.put("", note);
+  }
+
   /** The epochs before this one were judged from a journal that is lost. */
   public void noteJudgedBefore(long epoch) {
     state.judgedUntilMs = state.source.times().startMs(epoch);

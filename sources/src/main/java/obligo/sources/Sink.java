@@ -26,7 +26,7 @@ public record Sink(Topic topic, VerdictQuery query) {
     return new Sink(Topic.read(member), query);
   }
 
-  boolean writesMet() {
+  public boolean writesMet() {
     return query.only().isEmpty() || query.only().contains(Verdict.MET);
   }
 

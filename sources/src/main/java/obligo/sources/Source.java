@@ -135,16 +135,18 @@ public record Source(
 
   /** The same source, for just one of its nodes. */
   public Source narrowedTo(int node, Topology topology) {
+    return with(topology.nodes().get(node), List.of(node));
+  }
+
+  private Source with(String place, List<Integer> members) {
     return new Source(
-        topology.nodes().get(node),
-        List.of(node),
-        shape,
-        timing,
-        times,
-        statesBeginOff,
-        isExact,
-        badIsGap,
-        kafka);
+        place, members, shape, timing, times, statesBeginOff, isExact, badIsGap, kafka);
+  }
+
+  /** The same source, whose records may also name these nodes. */
+  Source servingAlso(List<Integer> others) {
+    List<Integer> all = Stream.concat(nodes.stream(), others.stream()).distinct().sorted().toList();
+    return with(at, all);
   }
 
   /** Reads a post's {@code ?until=}, which is ISO 8601, or a number in the records' unit. */

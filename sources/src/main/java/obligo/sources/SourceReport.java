@@ -58,6 +58,7 @@ final class SourceReport {
         state.lost.spans(),
         state.batcher.passedOverTypes().lastEpochs(),
         state.batcher.hasOldIds(),
+        state.notedSettings().version(),
         Assumption.of(state.source));
   }
 

@@ -22,7 +22,7 @@ import obligo.formats.ByteWriter;
  * unwatched = 0 until (0 0 statesFrom)?      see {@link FirstWatch}
  * item     = see {@link SavedMap}, of {@link ExactWriters}, {@link Doubts} or locked-out writers.
  *            From version 10 also of {@link Holes}, the {@link TokenWatch} or the {@link WritersClock},
- *            and from version 11 of the {@link ForgottenTime}
+ *            and from version 11 of the {@link ForgottenTime} or the {@link SourceSettings.Note}
  * lost     = from until                      no such time is as small as a tag
  * </pre>
  */
@@ -57,6 +57,10 @@ final class SourceState {
 
   final SavedMap<Holes.Habit> habits =
       new SavedMap<>(Holes.TAG, Holes.Habit::write, Holes.Habit::read);
+  final SavedMap<SourceSettings.Note> settings =
+      new SavedMap<>(
+          SourceSettings.Note.TAG, SourceSettings.Note::write, SourceSettings.Note::read);
+
   final TokenWatch tokens = new TokenWatch();
   final ForgottenTime forgotten = new ForgottenTime();
 
@@ -95,7 +99,12 @@ final class SourceState {
             habits,
             tokens.byWriter,
             writersClock.anchors,
-            forgotten.saved);
+            forgotten.saved,
+            settings);
+  }
+
+  SourceSettings.Note notedSettings() {
+    return settings.view().getOrDefault("", SourceSettings.Note.FIRST);
   }
 
   long sealedUntilMs() {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastPassedOver see {@link PassedOverTypes}
  * @param hasOldIds whether it still knows ids from before format level 8, which could not tell two
  *     records apart by a field that was declared now
+ * @param settingsVersion the version of the rules that gave it its settings
  * @param assumes what its seals rest on
  */
 public record SourceStatus(
@@ -42,6 +43,7 @@ public record SourceStatus(
     List<LostTimes.Span> lost,
     Map<Integer, Long> lastPassedOver,
     boolean hasOldIds,
+    int settingsVersion,
     List<Assumption> assumes) {
   /** The last epoch that lacks an event of this type because that was not declared, or -1. */
   public long lastEpochWithout(String type) {
@@ -66,6 +68,7 @@ public record SourceStatus(
         lost,
         lastPassedOver,
         hasOldIds,
+        settingsVersion,
         assumes);
   }
 }

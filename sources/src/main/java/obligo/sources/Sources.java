@@ -6,12 +6,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import obligo.formats.Json;
 import obligo.language.RuleSet;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.model.EpochTimes;
+import obligo.model.Topology;
 
 /** What {@code sources.json} says. A node that it does not name takes batches. */
 public record Sources(List<Source> all, List<Sink> sinks) {
@@ -28,7 +30,21 @@ public record Sources(List<Source> all, List<Sink> sinks) {
     }
   }
 
+  /** The same for a folder that is applied to a cluster, whose file may name retired nodes. */
+  public static Sources ofListedNodes(WorkloadFolder folder) {
+    Topology topology = folder.topology();
+    return read(
+        folder.sourcesJson().orElseThrow(), folder.ruleSet(), at -> topology.members(at).isEmpty());
+  }
+
+  /** A retired node keeps its last source, so the text may name it or not. */
   public static Sources fromText(String text, RuleSet rules) {
+    Topology topology = rules.topology();
+    return read(
+        text, rules, at -> topology.number(at).isPresent() && topology.members(at).isEmpty());
+  }
+
+  private static Sources read(String text, RuleSet rules, Predicate<String> isRetired) {
     Json document = Json.parse(text);
     SourceJson.requireOnly(document, List.of("sources", "sinks"));
     List<Sink> sinks = sinksIn(document);
@@ -38,6 +54,9 @@ public record Sources(List<Source> all, List<Sink> sinks) {
         sinks.isEmpty()
             ? document.get("sources").elements()
             : document.find("sources").map(Json::elements).orElse(List.of())) {
+      if (member.find("at").map(Json::text).filter(isRetired).isPresent()) {
+        continue;
+      }
       all.add(new SourceJson(member, rules).read());
       if (all.getLast().times().epochMs() == 1) {
         throw member.bad("needs epochs longer than 1ms, since it numbers them from 1970");
@@ -106,14 +125,6 @@ public record Sources(List<Source> all, List<Sink> sinks) {
     return all.stream().filter(source -> source.nodes().contains(node)).findAny();
   }
 
-  /**
-   * Whether a sink writes that node's met verdicts, and a restore can give its events other
-   * indexes. The sink then knows them only by their triggers.
-   */
-  public boolean needsMetTriggersOf(int node) {
-    return at(node).isPresent() && sinks.stream().anyMatch(Sink::writesMet);
-  }
-
   /** The nodes that read a topic, in ascending order. */
   public List<Integer> nodesWithTopics() {
     return nodes().stream().filter(node -> at(node).orElseThrow().isOfATopic()).toList();
@@ -121,6 +132,6 @@ public record Sources(List<Source> all, List<Sink> sinks) {
 
   /** The nodes that have a source, in ascending order. */
   public List<Integer> nodes() {
-    return all.stream().flatMap(source -> source.nodes().stream()).sorted().toList();
+    return all.stream().flatMap(source -> source.nodes().stream()).sorted().distinct().toList();
   }
 }

@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import obligo.cli.backup.Manifest.Entry;
 import obligo.cli.cluster.Connection;
 import obligo.cli.cluster.DataFolder;
+import obligo.cli.cluster.KafkaSetUp;
 import obligo.model.BadInput;
 import obligo.node.deployment.ChangingFiles;
 import obligo.node.deployment.Cluster;
@@ -208,7 +209,7 @@ final class Backup {
         save(Manifest.SECRETS + "/" + RestoredTokens.ORIGIN, tokens.toString().getBytes(UTF_8)));
     Path rules = Path.of(deployment.rules());
     List<Path> workload = new ArrayList<>(DataFolder.filesOfWorkload(rules));
-    workload.addAll(cluster.sources().settingsFilesIn(rules));
+    workload.addAll(new KafkaSetUp(deployment).sources().settingsFilesIn(rules));
     for (Path file : workload) {
       entries.add(save(DataFolder.WORKLOAD + "/" + rules.relativize(file), file));
     }

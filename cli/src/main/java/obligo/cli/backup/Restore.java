@@ -13,7 +13,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import obligo.cli.backup.Manifest.Entry;
 import obligo.cli.cluster.DataFolder;
-import obligo.cli.cluster.KafkaSetUp;
 import obligo.control.ControlState;
 import obligo.control.LostProcess;
 import obligo.formats.DurableFiles;
@@ -95,7 +94,7 @@ record Restore(BackupFolder backups, Manifest manifest, DataFolder target, boole
     DurableFiles.replaceSecret(target.ruleHistoryFile(), ReportJson.write(RuleHistory.of(control)));
     Secrets.of(deployment).certifyAfterARestore(deployment.processes());
     tokens.withdrawRevoked(Secrets.of(deployment), isTrial);
-    new KafkaSetUp(deployment).issueTokens();
+    DataFolder.saveAppliedRules(control, deployment);
     target.writeToken(target.operatorToken(deployment));
     for (Path each : Folders.walk(target.path())) {
       if (Files.isDirectory(each)) {

@@ -12,15 +12,16 @@ import java.util.Set;
 import java.util.stream.Stream;
 import obligo.cli.Subcommand;
 import obligo.cli.cluster.DataFolder;
+import obligo.cli.cluster.KafkaSetUp;
 import obligo.formats.Folders;
 import obligo.formats.PrivateFiles;
 import obligo.model.BadInput;
-import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Machine;
 import obligo.node.deployment.PortPlan;
 import obligo.node.deployment.ProcessSpec;
 import obligo.sources.Source;
+import obligo.sources.Sources;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -116,12 +117,12 @@ public final class RestoreCommand implements Subcommand {
             ? "It is a trial, so the old one may still run."
             : "Never start the old one again.",
         howToStart(deployment));
-    Cluster cluster = Cluster.of(deployment);
-    for (int node = 0; node < deployment.nodes().size(); node++) {
-      if (cluster.sources().at(node).filter(Source::hasUnnamedWriters).isPresent()) {
+    Sources sources = new KafkaSetUp(deployment).sources();
+    for (int node : sources.nodes()) {
+      if (sources.at(node).filter(Source::hasUnnamedWriters).isPresent()) {
         System.err.printf(
             "Once all its writers reach the new cluster: ./obligo skip %s --as gap --data %s%n",
-            cluster.vocabulary().nodeName(node), data);
+            deployment.names().name(node), data);
       }
     }
     return 0;

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import obligo.client.Operator;
 import obligo.client.Refused;
 import obligo.client.Unavailable;
+import obligo.control.ControlState;
 import obligo.formats.DurableFiles;
 import obligo.formats.Folders;
 import obligo.formats.PrivateFiles;
@@ -26,6 +27,7 @@ import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.model.EpochTimes;
 import obligo.model.EventType;
+import obligo.node.deployment.AppliedRules;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.Placement;
@@ -35,6 +37,7 @@ import obligo.node.report.RuleHistory;
 import obligo.node.security.Grant;
 import obligo.node.security.Secrets;
 import obligo.sources.OffsetsAtBirth;
+import obligo.sources.SourceHistory;
 import obligo.sources.Sources;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -58,7 +61,10 @@ public record DataFolder(Path path) {
     List<Path> files = new ArrayList<>();
     files.add(FolderListing.entry(folder, "topology.json"));
     files.addAll(WorkloadFolder.ruleFiles(folder));
-    Stream.of(FolderListing.entry(folder, Sources.FILE), folder.resolve(OffsetsAtBirth.FILE))
+    Stream.of(
+            FolderListing.entry(folder, Sources.FILE),
+            folder.resolve(OffsetsAtBirth.FILE),
+            folder.resolve(AppliedRules.FILE))
         .filter(Files::exists)
         .forEach(files::add);
     return files;
@@ -92,6 +98,19 @@ public record DataFolder(Path path) {
           "%s is out of date, so a restore may miss this version. Run this command again, or make a backup: %s%n",
           ruleHistoryFile(), e.getMessage());
     }
+  }
+
+  /**
+   * Keeps the versions beside the cluster's own {@code sources.json}, if it has one, with the
+   * tokens that its added topics need.
+   */
+  public static void saveAppliedRules(ControlState control, Deployment deployment)
+      throws IOException {
+    Path workload = Path.of(deployment.rules());
+    if (Files.exists(FolderListing.entry(workload, Sources.FILE))) {
+      new AppliedRules(control.position().incarnation(), control.rulebook()).saveIn(workload);
+    }
+    new KafkaSetUp(deployment).issueTokens();
   }
 
   /** What a restore calls the deployment file until all else is written. */
@@ -248,10 +267,7 @@ public record DataFolder(Path path) {
   private void copySources(WorkloadFolder workload, Sources sources) throws IOException {
     Path copy = path.resolve(WORKLOAD).resolve(Sources.FILE);
     Optional<String> text = workload.sourcesJson();
-    for (Path settings : sources.settingsFilesIn(workload.path())) {
-      DurableFiles.replaceSecret(
-          copy.resolveSibling(settings.getFileName()), Files.readString(settings));
-    }
+    copyKafkaSettings(sources.settingsFilesIn(workload.path()));
     if (text.isPresent()) {
       DurableFiles.replace(copy, text.get());
     } else {
@@ -259,12 +275,32 @@ public record DataFolder(Path path) {
     }
   }
 
+  private void copyKafkaSettings(List<Path> files) throws IOException {
+    for (Path file : files) {
+      DurableFiles.replaceSecret(
+          path.resolve(WORKLOAD).resolve(file.getFileName()), Files.readString(file));
+    }
+  }
+
   /**
-   * All that {@code sources.json} says may change from one run to the next, except its nodes and
-   * their kinds.
+   * Until sources have been applied, all that {@code sources.json} says may change from one run to
+   * the next, except its nodes and their kinds.
    */
   private void updateSources(WorkloadFolder given) throws IOException {
     WorkloadFolder own = WorkloadFolder.loadStored(Path.of(deployment().rules()));
+    SourceHistory applied = AppliedRules.sourcesOf(deployment(), own);
+    if (applied.rulebook().versions().stream().anyMatch(it -> !it.details().sources().isEmpty())) {
+      if (!given.sourcesJson().equals(Optional.of(applied.text()))) {
+        System.err.println(
+            "resuming with the cluster's own sources; change them with ./obligo rules apply");
+      }
+      copyKafkaSettings(
+          applied.sources().topics().stream()
+              .map(it -> given.path().resolve(it.properties()))
+              .filter(Files::exists)
+              .toList());
+      return;
+    }
     Sources wanted = asProcessesRead(given, own);
     Sources kept = Sources.of(own);
     if (!wanted.nodes().equals(kept.nodes())

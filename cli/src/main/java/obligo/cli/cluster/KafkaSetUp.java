@@ -6,22 +6,25 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import obligo.formats.DurableFiles;
 import obligo.language.FolderListing;
 import obligo.language.WorkloadFolder;
+import obligo.node.deployment.AppliedRules;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.KafkaDuties;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.security.Grant;
 import obligo.node.security.Secrets;
 import obligo.node.security.Tokens;
+import obligo.sources.SourceHistory;
 import obligo.sources.Sources;
 
 /** What a deployment needs if its {@code sources.json} names topics. */
 public final class KafkaSetUp {
   private final Deployment deployment;
   private final Path folder;
-  private final Optional<WorkloadFolder> workload;
+  private final Optional<SourceHistory> history;
   private final KafkaDuties duties;
 
   /** The deployment's paths are absolute. */
@@ -29,18 +32,17 @@ public final class KafkaSetUp {
     this.deployment = deployment;
     folder = Path.of(deployment.rules());
     // Thousands of rules take a while to compile.
-    workload =
+    history =
         Optional.of(folder)
             .filter(it -> Files.exists(FolderListing.entry(it, Sources.FILE)))
-            .map(WorkloadFolder::loadStored);
-    duties = new KafkaDuties(deployment, workload.map(Sources::of).orElse(Sources.NONE));
+            .map(it -> AppliedRules.sourcesOf(deployment, WorkloadFolder.loadStored(it)));
+    duties = new KafkaDuties(deployment, history.map(SourceHistory::sources).orElse(Sources.NONE));
   }
 
   /** Makes the connectors' tokens that are missing, or have been revoked. */
   public void issueTokens() throws IOException {
     for (int node : duties.sources().nodesWithTopics()) {
-      String name = workload.orElseThrow().topology().nodes().get(node);
-      keep(duties.tokenOf(node), new Grant.Ledger(name));
+      keep(duties.tokenOf(node), new Grant.Ledger(deployment.names().name(node)));
     }
     if (!duties.sources().sinks().isEmpty()) {
       keep(duties.sinksToken(), new Grant.Reader());
@@ -52,6 +54,24 @@ public final class KafkaSetUp {
     if (!Files.exists(file) || tokens.check(Files.readString(file)).isEmpty()) {
       DurableFiles.replaceSecret(file, tokens.issue(grant));
     }
+  }
+
+  /** As far as the files on this machine say. */
+  public Sources sources() {
+    return duties.sources();
+  }
+
+  /** What a connector for these processes would do. It is empty if they need none. */
+  List<String> workOf(List<ProcessSpec> processes) {
+    List<String> names = processes.stream().map(ProcessSpec::name).toList();
+    Stream<String> reading =
+        duties.readyNodesOf(names).stream()
+            .map(node -> node + " " + history.orElseThrow().at(node).orElseThrow().versionId());
+    return Stream.concat(
+            reading,
+            duties.sinksOf(names).stream()
+                .map(it -> it.topic().name() + " of " + sources().nodes()))
+        .toList();
   }
 
   /** The tokens and the settings that the machine of these processes needs, if any. */

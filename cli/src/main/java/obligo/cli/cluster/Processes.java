@@ -20,7 +20,6 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import obligo.formats.PrivateFiles;
 import obligo.model.BadInput;
-import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.host.Replacements;
 
@@ -39,6 +38,7 @@ public final class Processes implements AutoCloseable {
   private final Thread stopOnExit = new Thread(this::stopAtExit, "stop-processes");
   private final Runnable cleanUp;
   private Optional<Connector> connector = Optional.empty();
+  private Optional<ConnectorWork> connectorWork = Optional.empty();
   private Optional<Arrivals> arrivals = Optional.empty();
   private boolean stopped;
   private boolean failed;
@@ -89,8 +89,10 @@ public final class Processes implements AutoCloseable {
 
   private synchronized void addConnector(Path deploymentFile, List<ProcessSpec> specs)
       throws IOException {
-    if (!stopped
-        && !new KafkaSetUp(DeploymentFile.read(deploymentFile)).filesFor(specs).isEmpty()) {
+    connector().map(Process::destroyForcibly).ifPresent(Processes::awaitEnd);
+    connector = Optional.empty();
+    connectorWork = Optional.of(new ConnectorWork(deploymentFile, specs));
+    if (!stopped && !connectorWork.get().isEmpty()) {
       List<String> command = JavaCommand.connector(deploymentFile, specs);
       Path log = logsBeside(deploymentFile).resolve("kafka.log");
       connector = Optional.of(new Connector(command, log, spawn(command, log)));
@@ -101,8 +103,12 @@ public final class Processes implements AutoCloseable {
     return connector.map(Connector::process);
   }
 
-  /** Starts the connector again if it has ended. */
+  /** Starts the connector again if it has ended, or has other work now. */
   public synchronized void tendConnector() throws IOException {
+    ConnectorWork outdated = connectorWork.filter(it -> !stopped && it.hasChanged()).orElse(null);
+    if (outdated != null) {
+      addConnector(outdated.file(), outdated.processes());
+    }
     Connector ended = connector.filter(it -> !stopped && !it.process.isAlive()).orElse(null);
     if (ended != null) {
       System.err.println(obituary("kafka", ended.process, ended.log) + "; starting it again");
@@ -209,8 +215,6 @@ public final class Processes implements AutoCloseable {
       System.err.println("starting " + name + ", which is new");
       add(each.spec(), each.command(), logsBeside(deployment.file()).resolve(name + ".log"));
     }
-    connector().map(Process::destroyForcibly).ifPresent(Processes::awaitEnd);
-    connector = Optional.empty();
     addConnector(deployment.file(), children.stream().map(Child::spec).toList());
     return true;
   }

@@ -15,7 +15,6 @@ import obligo.formats.Json;
 import obligo.formats.TopologyJson;
 import obligo.language.Difference;
 import obligo.language.RuleFile;
-import obligo.language.RuleSet;
 import obligo.language.RuleSetJson;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
@@ -24,6 +23,7 @@ import obligo.node.report.LateStart;
 import obligo.node.report.ReportJson;
 import obligo.node.report.RuleChange;
 import obligo.node.report.RuleVersions;
+import obligo.sources.Sources;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,7 +33,7 @@ import picocli.CommandLine.Parameters;
 /** {@code ./obligo rules}. */
 @Command(
     name = "rules",
-    description = "Show or change the rules, events and nodes of a running cluster.",
+    description = "Show or change the rules, events, nodes and sources of a running cluster.",
     subcommands = {RulesCommand.Apply.class, RulesCommand.Show.class},
     footer = {
       "",
@@ -54,6 +54,17 @@ public final class RulesCommand implements Subcommand {
         .formatted(late.rule(), late.start());
   }
 
+  private static Optional<String> originOf(RuleVersions.Version version) {
+    return Optional.ofNullable(version.madeAt())
+        .map(
+            time ->
+                "applied at "
+                    + time
+                    + (version.startsNow() ? " with --start now" : "")
+                    + (version.by() == null ? "" : " by " + version.by())
+                    + (version.why() == null ? "" : ": " + version.why()));
+  }
+
   private static RuleVersions versions(Operator operator) {
     return ReportJson.read(operator.get(PATH), RuleVersions.class);
   }
@@ -65,7 +76,9 @@ public final class RulesCommand implements Subcommand {
       footer = {"", "Example:", "  ./obligo rules apply my-rules --data /tmp/obligo --dry-run"})
   static final class Apply implements Callable<Integer> {
 
-    @Parameters(paramLabel = "FOLDER", description = "Holds topology.json and all the rules.")
+    @Parameters(
+        paramLabel = "FOLDER",
+        description = "Holds topology.json, all the rules, and any sources.json.")
     Path folder = Path.of("");
 
     @Mixin ConnectionOptions cluster = new ConnectionOptions();
@@ -111,28 +124,54 @@ public final class RulesCommand implements Subcommand {
             "End the open instances of a rule that is changed or removed, now or earlier, as undecided. May be repeated.")
     List<String> abandon = new ArrayList<>();
 
+    /**
+     * Has a rule that looks far back find at once what the events since then prove
+     * (journal/starting-rules-now.md). It is off because instances that need the older time, which
+     * are often most, are then undecided. Turn it on where an early alarm is worth that.
+     */
+    @Option(
+        names = "--start",
+        paramLabel = "now",
+        description = "Start every rule with the version. History that was not kept is unknown.")
+    @Nullable String start;
+
+    @Option(names = "--by", paramLabel = "NAME", description = "Who makes the change.")
+    String by = "";
+
+    @Option(
+        names = "--why",
+        paramLabel = "TEXT",
+        description = "The reason. Both are kept with the version.")
+    String why = "";
+
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
+      if (start != null && !start.equals("now")) {
+        throw new BadInput("--start takes only the word now");
+      }
       WorkloadFolder workload = WorkloadFolder.load(folder);
-      RuleSet rules = workload.ruleSet();
+
       var operator = new Operator(cluster.endpoints());
       int from = base != null ? base : versions(operator).version();
-      RuleChange planned = post(operator, from, rules, true);
-      if (planned.difference().changesNothing()) {
+      RuleChange planned = post(operator, from, workload, true);
+      var sources = new NewSources(workload, cluster.folder(), operator);
+      if (planned.changesNothing()) {
         System.out.println("nothing to change: these are the rules of version " + from);
         cluster.folder().filter(_ -> !dryRun).ifPresent(own -> own.saveRuleHistory(operator));
+        if (!dryRun) {
+          sources.saveInTheFolder();
+        }
         return 0;
       }
       describe(planned);
       sayIfQueued(operator);
       List<String> joining = planned.difference().nodes().joining();
-      if (!joining.isEmpty() && workload.sourcesJson().isPresent()) {
-        System.err.println(
-            "an added node has no source, whatever sources.json says: rules that read it wait for its batches");
-      }
-      if (planned.extraLookBack() > LateStart.LONG_WAIT_EPOCHS && !allowLateStart) {
+      List<Path> kafkaSettings = sources.settingsOfAddedTopics(planned.sources());
+      if (planned.extraLookBack() > LateStart.LONG_WAIT_EPOCHS
+          && !allowLateStart
+          && start == null) {
         throw new BadInput(
-            "those rules judge nothing until then, and journals grow to hold that much; if that is fine, add --allow-late-start");
+            "those rules judge nothing until then, and journals grow to hold that much; if that is fine, add --allow-late-start; or add --start now, to have them judge what they can meanwhile");
       }
       Optional<NewNodes> newNodes =
           cluster.folder().filter(_ -> !joining.isEmpty()).map(it -> new NewNodes(it, machine));
@@ -145,14 +184,17 @@ public final class RulesCommand implements Subcommand {
         System.out.println("nothing was applied; the rules stay at version " + from);
         return 0;
       }
+      sources.keep(kafkaSettings);
       if (newNodes.isPresent()) {
         newNodes.get().start(joining);
       }
       System.err.println("asking the control log for a first epoch");
-      RuleChange made = post(operator, from, rules, false);
+      RuleChange made = post(operator, from, workload, false);
       cluster.folder().ifPresent(own -> own.saveRuleHistory(operator));
       System.out.printf("version %d starts at epoch %d%n", made.version(), made.start());
       made.lateRules().forEach(late -> System.out.println(lineOf(late)));
+      sources.saveInTheFolder();
+      sources.awaitInForce(made.sources(), made.version());
       return 0;
     }
 
@@ -178,23 +220,27 @@ public final class RulesCommand implements Subcommand {
       }
     }
 
-    private RuleChange post(Operator operator, int base, RuleSet rules, boolean dryRun) {
+    private RuleChange post(Operator operator, int base, WorkloadFolder workload, boolean dryRun) {
       String body =
           Json.write(
               out -> {
                 out.writeStartObject()
                     .writeNumberProperty("base", base)
-                    .writeBooleanProperty("dry_run", dryRun);
+                    .writeBooleanProperty("dry_run", dryRun)
+                    .writeStringProperty("start", start)
+                    .writeStringProperty("by", by)
+                    .writeStringProperty("why", why);
                 out.writeArrayPropertyStart("abandon");
                 abandon.forEach(out::writeString);
                 out.writeEndArray();
-                RuleSetJson.write(rules, out);
+                RuleSetJson.write(workload.ruleSet(), out);
+                out.writeStringProperty("sources", workload.sourcesJson().orElse(null));
                 out.writeEndObject();
               });
       return ReportJson.read(operator.post(PATH, body), RuleChange.class);
     }
 
-    private static void describe(RuleChange change) {
+    private void describe(RuleChange change) {
       Difference difference = change.difference();
       list("+ node %s", difference.nodes().joining());
       list("- node %s", difference.nodes().leaving());
@@ -203,6 +249,7 @@ public final class RulesCommand implements Subcommand {
         list("+ node %s in group " + group.name(), group.joining());
         list("- node %s in group " + group.name(), group.leaving());
       }
+      change.sources().forEach(it -> System.out.println(NewSources.lineOf(it)));
       list("+ event %s", difference.declared());
       list("+ field %s", difference.fields());
       list("+ state %s", difference.states());
@@ -211,7 +258,12 @@ public final class RulesCommand implements Subcommand {
       list("~ rule %s (description or labels only)", difference.reworded());
       list("- rule %s", difference.removed());
       list("! rule %s: its open instances become undecided", difference.abandoned());
-      if (change.extraLookBack() > 0) {
+      list("~ rule %s (it no longer waits for its history)", change.hastened());
+      if (change.extraLookBack() > 0 && start != null) {
+        System.out.printf(
+            "the rules look %d epochs further back, and what needs that time is undecided unless the journals still hold it%n",
+            change.extraLookBack());
+      } else if (change.extraLookBack() > 0) {
         System.out.printf(
             "the rules look %d epochs further back, so they may start that much later%n",
             change.extraLookBack());
@@ -259,6 +311,7 @@ public final class RulesCommand implements Subcommand {
             each.rules(),
             each.abandoned().isEmpty() ? "" : ", abandons " + String.join(" ", each.abandoned()),
             each.version() == shown ? " (shown)" : "");
+        originOf(each).ifPresent(line -> System.out.println("#   " + line));
         if (each.version() == shown) {
           each.lateRules().forEach(late -> System.out.println("# " + lineOf(late)));
         }
@@ -269,6 +322,10 @@ public final class RulesCommand implements Subcommand {
       } else {
         Files.writeString(Files.createDirectories(into).resolve("topology.json"), topology + "\n");
         Files.write(into.resolve("rules.obl"), texts);
+        Optional<Json> sources = version.find("sources");
+        if (sources.isPresent()) {
+          Files.writeString(into.resolve(Sources.FILE), sources.get().text());
+        }
       }
       return 0;
     }

@@ -108,6 +108,7 @@ class StallsTest {
             List.of(),
             Map.of(),
             false,
+            1,
             List.of());
     var node =
         new Overview.Node(

@@ -101,6 +101,7 @@ class StatusTextTest {
             List.of(),
             Map.of(),
             false,
+            1,
             List.of(assumes));
     return new Node(name, name, null, false, false, 0L, 0L, 0L, 0, Map.of(), false, source);
   }

@@ -70,7 +70,8 @@ public final class Plans {
             rule -> JournalReach.lookBacksOf(after.rule(rule), change.next().topology()));
     var both =
         LookBacks.between(base, lookBacksOf(before), change.next(), lookBacksOf(after), shortfalls);
-    return new Proposal(base.number(), change.bytesWith(both), both, Epochs.FOREVER);
+    LookBacks logged = change.details().startsNow() ? both.withoutWaits() : both;
+    return new Proposal(base.number(), change.bytesWith(logged), logged, Epochs.FOREVER);
   }
 
   public static long[] lookBacksOf(Plan plan) {
@@ -146,7 +147,7 @@ public final class Plans {
       if (reached <= next.notice() && next.abandoned().isEmpty() && !cache.isPrepared(next)) {
         return next.notice();
       }
-      follow(new Rulebook(longer.versions().subList(0, next.number())));
+      follow(longer.upTo(next.number()));
     }
     return Epochs.FOREVER;
   }

@@ -34,6 +34,7 @@ public final class InquiredStates implements StateReader {
 
   private final KeyDigest digest;
   private final List<Key> keys;
+  private final Set<String> added;
   private final Map<State, Histories> histories = new LinkedHashMap<>();
   private final boolean isTrimmed;
   private long closedFrom = Epochs.FOREVER;
@@ -57,6 +58,7 @@ public final class InquiredStates implements StateReader {
       boolean hasPast) {
     digest = new KeyDigest(secret);
     this.keys = keys;
+    added = addedAt.keySet();
     isTrimmed = journal.first() > 0;
     var saved = new NodeStates(journal, digest, hasPast, Scratch.NONE);
     var none = new NodeStates(journal, digest, hasPast, Scratch.NONE);
@@ -86,6 +88,10 @@ public final class InquiredStates implements StateReader {
     Batch epochs = whole.forStates();
     histories.forEach(
         (state, both) -> {
+          if (added.contains(state.name())) {
+            both.early.followALateTurn(whole, state);
+            both.saved.followALateTurn(whole, state);
+          }
           List<Event> turns = epochs.events().stream().filter(it -> turns(it, state)).toList();
           var narrowed =
               new Batch(

@@ -253,6 +253,9 @@ final class NodeStates {
             epochs.epoch(), 0, turns, epochs.end(), epochs.through(), epochs.restate(), false);
     next = Long.MAX_VALUE;
     for (Followed each : followed) {
+      if (addedAt.containsKey(each.state.name())) {
+        each.history.followALateTurn(whole, each.state);
+      }
       each.history.follow(narrowed, each.state, digest);
       next = Math.min(next, each.history.next());
     }

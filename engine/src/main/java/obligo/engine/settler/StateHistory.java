@@ -115,6 +115,22 @@ final class StateHistory {
     next = epochs.through() + 1;
   }
 
+  /**
+   * Takes an epoch as a gap if it has a late event of the state, since later events of its key may
+   * have come before that. A source ends such an epoch as one, but may not have heard of an added
+   * state.
+   */
+  void followALateTurn(Batch whole, State state) {
+    List<Batch.Delay> delays = whole.marks().delays();
+    for (int at = 0; at < delays.size() && next == whole.epoch(); at++) {
+      int type = whole.events().get(at).type();
+      if (delays.get(at).least() > 0 && (type == state.from().id() || type == state.to().id())) {
+        reset(Matches.UNKNOWN);
+        next++;
+      }
+    }
+  }
+
   /** An upper bound on the keys that differ from the last reset, and so cannot be forgotten. */
   long mostSetKeys() {
     return Math.min(mostSetKeys, log.keys());

@@ -21,10 +21,13 @@ import obligo.language.WorkloadFolder;
 import obligo.model.EpochOffset;
 import obligo.model.EpochTimes;
 import obligo.model.Layout;
+import obligo.sources.Sink;
+import obligo.sources.SourceHistory;
 import obligo.sources.Sources;
 
 /**
- * What is fixed when a cluster is born, and the same at all its processes.
+ * What is fixed when a cluster is born, and the same at all its processes. Only the seats and the
+ * sources follow later changes.
  *
  * @param rulebook holds the first version only; later ones are in the log
  * @param planCache so that a replica which takes the lead finds the rules compiled
@@ -40,9 +43,32 @@ public record Cluster(
     Vocabulary vocabulary,
     EpochOffset offset,
     EpochTimes times,
-    Sources sources,
+    KnownSources knownSources,
     byte[] digest,
     byte[] formerDigest) {
+
+  /** Those of the newest rules that this process has heard of. */
+  public Sources sources() {
+    return knownSources.history().sources();
+  }
+
+  /** Whether the node is added, and this process has yet to hear whether it has a source. */
+  public boolean mayGainASource(int node) {
+    SourceHistory known = knownSources.history();
+    return node >= layout.participants()
+        && !known.sources().isEmpty()
+        && !known.rulebook().hasListed(seats.names().name(node));
+  }
+
+  /**
+   * Whether a sink writes that node's met verdicts, and a restore can give its events other
+   * indexes. The sink then knows them only by their triggers. An added node's first monitor starts
+   * before it can know whether that is so.
+   */
+  public boolean needsMetTriggersOf(int node) {
+    return (mayGainASource(node) || sources().at(node).isPresent())
+        && sources().sinks().stream().anyMatch(Sink::writesMet);
+  }
 
   /** Reads states from the checkpoints of this cluster. */
   public StateReader.Opener stateReaders(Rulebook newest) {
@@ -59,20 +85,22 @@ public record Cluster(
     RuleSet rules = folder.ruleSet();
     var _ = PlanCache.compile(rules);
     deployment.requireNodesOf(folder);
-    Sources sources = Sources.of(folder);
+    Rulebook first = Rulebook.of(rules);
+    var atBirth = SourceHistory.of(folder, first);
+    Sources sources = atBirth.sources();
     deployment.settings().requireFitFor(sources);
     long secret = HexFormat.fromHexDigitsToLong(deployment.digestSecret());
     long pastEpochs = deployment.settings().timetable().offset().pastEpochs();
     return new Cluster(
         deployment.layout(),
         new Seats(deployment),
-        Rulebook.of(rules),
+        first,
         new PlanCache(secret, pastEpochs),
         new Vocabulary(rules.schema(), rules.topology(), deployment.settings().undeclaredTypes())
             .withTimetable(deployment.settings().timetable().timesOfDay(rules.epochMillis())),
         deployment.settings().timetable().offset(),
         timesOf(deployment.settings(), rules, sources),
-        sources,
+        new KnownSources(atBirth),
         digest(deployment, folder, sources, /* isFormer= */ false),
         digest(deployment, folder, sources, /* isFormer= */ true));
   }

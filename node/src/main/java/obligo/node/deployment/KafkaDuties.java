@@ -1,5 +1,6 @@
 package obligo.node.deployment;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,6 +12,22 @@ import obligo.sources.Topic;
 
 /** What the connector of a machine with some processes must be ready to read and write. */
 public record KafkaDuties(Deployment deployment, Sources sources) {
+  /**
+   * The same without the added nodes whose files have yet to be copied to this machine, since a
+   * connector that failed for one of them would stop reading for all.
+   */
+  public List<Integer> readyNodesOf(List<String> processes) {
+    return nodesOf(processes).stream()
+        .filter(node -> node < deployment.layout().participants() || hasFilesOf(node))
+        .toList();
+  }
+
+  private boolean hasFilesOf(int node) {
+    String properties = sources.at(node).orElseThrow().requireKafka().topic().properties();
+    return Files.isReadable(Path.of(deployment.rules(), properties))
+        && Files.isReadable(tokenOf(node));
+  }
+
   /** A topic is read beside the leader of its node. */
   public List<Integer> nodesOf(List<String> processes) {
     return sources.nodesWithTopics().stream().filter(node -> hasSeat(node, processes)).toList();

@@ -51,6 +51,7 @@ import obligo.node.security.Identity;
 import obligo.node.security.Keyring;
 import obligo.node.security.Tokens;
 import obligo.node.security.Umask;
+import obligo.sources.SourceHistory;
 import obligo.storage.DiskHealth;
 import obligo.storage.Settings;
 import obligo.storage.Store;
@@ -112,6 +113,7 @@ public final class Host implements AutoCloseable {
   private volatile @Nullable Store store;
   private volatile @Nullable Backups backups;
   private volatile @Nullable Moving moving;
+  private volatile @Nullable SourcesCopy sourcesCopy;
   private volatile @Nullable ControlWitness witness;
 
   public Host(
@@ -225,14 +227,20 @@ public final class Host implements AutoCloseable {
     makePrivate(folder);
     FolderClaim.claim(folder, name, cluster.digest(), cluster.formerDigest());
     replacements.review();
+    sourcesCopy = new SourcesCopy(cluster, folder);
     List<Address> seats = cluster.seats().heldBy(name);
     long heapBytes = Runtime.getRuntime().maxMemory();
     boolean hasSources =
-        seats.stream().anyMatch(seat -> cluster.sources().at(seat.participant()).isPresent());
+        seats.stream()
+            .anyMatch(
+                seat ->
+                    cluster.sources().at(seat.participant()).isPresent()
+                        || cluster.mayGainASource(seat.participant()));
     var time =
         new SourceTime(
             clock,
-            hasSources ? Optional.of(new FolderOrigin(folder)) : Optional.empty(),
+            // Any process may come to hold a replica of an added node.
+            cluster.sources().isEmpty() ? Optional.empty() : Optional.of(new FolderOrigin(folder)),
             calls,
             silences.watch,
             tokens::isRevoked);
@@ -461,6 +469,11 @@ public final class Host implements AutoCloseable {
         .orElse(cluster.rulebook());
   }
 
+  /** The sources, with any change that a replica here has just heard of. */
+  public SourceHistory newestSources() {
+    return cluster.knownSources().follow(newestRulebook());
+  }
+
   public String name() {
     return name;
   }
@@ -659,6 +672,7 @@ public final class Host implements AutoCloseable {
     if (!watchesTheSinks()) {
       sinks.beginAgain();
     }
+    Optional.ofNullable(sourcesCopy).ifPresent(copy -> copy.tend(newestRulebook(), incarnation()));
     replicas.values().forEach(Replica::tend);
     backups().tend(System.nanoTime());
     if (replicas.values().stream().anyMatch(Replica::leading)) {

@@ -11,6 +11,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import obligo.engine.Monitor;
 import obligo.engine.MonitorStatus;
@@ -32,6 +33,7 @@ import obligo.node.report.ProcessReport.Lead;
 import obligo.node.report.Trouble;
 import obligo.sources.LateEvent;
 import obligo.sources.Source;
+import obligo.sources.SourceSettings;
 import obligo.sources.SourceStatus;
 import obligo.state.StateStore;
 import obligo.storage.Journal;
@@ -60,7 +62,8 @@ public final class JournalReplica extends Replica {
   private record Progress(long savedThrough, boolean closed, MonitorStatus monitor) {}
 
   private final Journal journal;
-  private final Optional<NodeSource> source;
+  private final Function<SourceSettings, NodeSource> newSource;
+  private volatile Optional<NodeSource> source = Optional.empty();
   private final JournalLoss loss;
   private final UnheardRules unheardRules;
   private final FieldsNote fieldsNote;
@@ -125,17 +128,19 @@ public final class JournalReplica extends Replica {
           epochs = saved;
           return core.start(term, inbox, cluster.offset().internal(saved));
         });
-    source =
-        cluster
-            .sources()
-            .at(address.participant())
-            .map(
-                its ->
-                    new NodeSource(
-                        name(),
-                        its,
-                        time,
-                        new SourceTerms(this, journal, its, settings, heap, time)));
+    newSource =
+        first ->
+            new NodeSource(
+                name(),
+                () -> sourceSettings().orElse(first),
+                time,
+                its -> new SourceTerms(this, journal, its, settings, heap, time).get());
+    var _ = source();
+  }
+
+  /** Those of its source, if it has one as far as this process has heard. */
+  Optional<SourceSettings> sourceSettings() {
+    return cluster.knownSources().follow(rulebook()).at(address.participant());
   }
 
   /** The late events of an epoch, and of any others that were sealed with it. */
@@ -165,6 +170,12 @@ public final class JournalReplica extends Replica {
 
   /** Present if the node keeps its own epochs. */
   public Optional<NodeSource> source() {
+    if (source.isEmpty() && !cluster.sources().isEmpty()) {
+      Optional<SourceSettings> settings = sourceSettings();
+      synchronized (newSource) {
+        source = source.or(() -> settings.map(newSource));
+      }
+    }
     return source;
   }
 
@@ -280,6 +291,7 @@ public final class JournalReplica extends Replica {
 
   @Override
   void tend() {
+    var _ = source();
     afterStandIn.tend();
     if (knowsTheRules()) {
       unheardRules.heard();
@@ -414,7 +426,10 @@ public final class JournalReplica extends Replica {
    */
   private Optional<String> stepAfterStandIn() {
     Optional<Source> own = cluster.sources().at(address.participant());
-    if (own.isEmpty() || own.get().isOfATopic() || !afterStandIn.isPending()) {
+    boolean mayTakePosts =
+        own.map(it -> !it.isOfATopic())
+            .orElseGet(() -> cluster.mayGainASource(address.participant()));
+    if (!mayTakePosts || !afterStandIn.isPending()) {
       return afterStandIn.step(0, this::whatIsLost);
     }
     return clock.isChecked()

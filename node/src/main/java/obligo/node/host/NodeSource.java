@@ -18,6 +18,7 @@ import obligo.sources.LiveSource;
 import obligo.sources.RecordCounts;
 import obligo.sources.RefusedPost;
 import obligo.sources.Source;
+import obligo.sources.SourceSettings;
 import obligo.sources.SourceStatus;
 import obligo.sources.TopicPosition;
 import obligo.sources.TopicPost;
@@ -39,6 +40,7 @@ public final class NodeSource implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeSource.class);
   private static final String SLOW = "the journal is slow";
+  private static final String CHANGED = "its source has just been changed; send the post again";
   private static final int TICK_MS = 20;
   private static final int FOLLOWERS_TICK_MS = 200;
   private static final int ANSWER_WITHIN_S = 15;
@@ -56,11 +58,11 @@ public final class NodeSource implements AutoCloseable {
   public record WriterIsAt(WriterPosition position, @Nullable String refusal) implements Answer {}
 
   private final String name;
-  private final Source source;
+  private final Supplier<SourceSettings> newestSettings;
   private final AgreedClock clock;
   private final RelayWatch relays;
   private final ProcessWatch processes;
-  private final Supplier<Optional<SourceTerm>> newTerm;
+  private final Function<SourceSettings, Optional<SourceTerm>> newTerm;
   private final ScheduledThreadPoolExecutor thread;
 
   /** In the order of arrival. */
@@ -68,20 +70,44 @@ public final class NodeSource implements AutoCloseable {
 
   private volatile @Nullable SourceTerm term;
 
+  /** Those of the term. Only the thread changes them. */
+  private volatile SourceSettings settings;
+
   /** {@code newTerm} gives nothing unless this process leads. */
-  NodeSource(String name, Source source, SourceTime time, Supplier<Optional<SourceTerm>> newTerm) {
+  NodeSource(
+      String name,
+      Supplier<SourceSettings> newestSettings,
+      SourceTime time,
+      Function<SourceSettings, Optional<SourceTerm>> newTerm) {
     clock = time.clock();
     relays = time.newRelayWatch();
     processes = time.processes();
     this.name = name;
-    this.source = source;
+    this.newestSettings = newestSettings;
+    settings = newestSettings.get();
     this.newTerm = newTerm;
     thread = new SerialThread(Thread.ofPlatform().daemon().name("source-" + name));
     thread.execute(this::tick);
   }
 
   public Source source() {
-    return source;
+    return settings.source();
+  }
+
+  /** Those by which a request is to be read. It is taken only if they are still in force then. */
+  public SourceSettings settings() {
+    return settings;
+  }
+
+  /** Whether what these settings refuse may be good by those that are in force. */
+  public boolean areOutdated(SourceSettings readBy) {
+    var _ = await((_, answer) -> answer.complete(new Saved(RecordCounts.NONE)));
+    SourceTerm current = term;
+    return !isInForce(readBy) || (current != null && current.awaitsItsSettings());
+  }
+
+  private boolean isInForce(SourceSettings readBy) {
+    return readBy.versionId() == settings.versionId();
   }
 
   /** Empty unless it leads. */
@@ -118,9 +144,15 @@ public final class NodeSource implements AutoCloseable {
   private Answer await(BiConsumer<SourceTerm, CompletableFuture<Answer>> task) {
     var answer = new CompletableFuture<Answer>();
     inTerm(
-        leading -> task.accept(leading, answer),
-        () -> answer.complete(unavailable("this process has just lost the lead of " + name)));
+        leading -> task.accept(leading, answer), () -> answer.complete(unavailable(whyNoTerm())));
     return answer.completeOnTimeout(unavailable(SLOW), ANSWER_WITHIN_S, TimeUnit.SECONDS).join();
+  }
+
+  private String whyNoTerm() {
+    SourceTerm current = term;
+    return current != null && current.awaitsItsSettings()
+        ? "the source of " + name + " has been changed, and this process has yet to hear how"
+        : "this process has just lost the lead of " + name;
   }
 
   /** From now on, posts may hang at that process. */
@@ -134,8 +166,9 @@ public final class NodeSource implements AutoCloseable {
   }
 
   /** Takes what it can of a topic's messages. The answer is as that of {@link #change}. */
-  public Optional<TopicPosition> feed(TopicPost post, List<TopicRecords> parts) {
-    return onTopic(term -> term.feed(post, parts));
+  public Optional<TopicPosition> feed(
+      TopicPost post, List<TopicRecords> parts, SourceSettings readBy) {
+    return onTopic(term -> isInForce(readBy) ? term.feed(post, parts) : term.change((_, _) -> {}));
   }
 
   /**
@@ -182,8 +215,17 @@ public final class NodeSource implements AutoCloseable {
      *
      * @param token the fingerprint of the post's token
      */
-    public Answer save(LiveSource.Post post, long token) {
-      Answer answer = await((leading, future) -> leading.saveWithToken(post, token, future));
+    public Answer save(LiveSource.Post post, long token, SourceSettings readBy) {
+      Answer answer =
+          await(
+              (leading, future) -> {
+                if (isInForce(readBy)) {
+                  leading.saveWithToken(post, token, future);
+                } else {
+                  leading.refused(LiveSource.NO_WRITER, CHANGED, RefusedPost.unread());
+                  future.complete(unavailable(CHANGED));
+                }
+              });
       if (answer.equals(unavailable(SLOW))) {
         refused(SLOW);
       }
@@ -217,6 +259,7 @@ public final class NodeSource implements AutoCloseable {
   }
 
   private void lead(SourceTerm leading) {
+    Source source = source();
     long retryMs = source.timing().retryMs();
     if (!source.isByArrival()) {
       relays.forgetIdle(retryMs);
@@ -241,12 +284,23 @@ public final class NodeSource implements AutoCloseable {
   private boolean run(Consumer<SourceTerm> task) {
     SourceTerm current = term;
     try {
+      SourceSettings newest = newestSettings.get();
+      if (!isInForce(newest)) {
+        // A change is a failover within the process: a new term starts from the journal alone.
+        Optional.ofNullable(current).ifPresent(SourceTerm::awaitAllSaved);
+        term = current = null;
+        settings = newest;
+        LOG.info("The source of {} is now that of version {}", name, newest.version());
+      }
       if (current == null || current.isOver()) {
-        term = current = newTerm.get().filter(it -> !it.isOver()).orElse(null);
+        term = current = newTerm.apply(settings).filter(it -> !it.isOver()).orElse(null);
         if (current == null) {
           return false;
         }
         current.begin();
+      }
+      if (current.awaitsItsSettings()) {
+        return false;
       }
       task.accept(current);
       return true;

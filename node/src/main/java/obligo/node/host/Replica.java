@@ -188,7 +188,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica, S
         tuning.fingerprintBits(),
         limits,
         obligations,
-        cluster.sources().needsMetTriggersOf(address.participant()));
+        cluster.needsMetTriggersOf(address.participant()));
   }
 
   private ClockThrottle newThrottle() {

@@ -1,9 +1,9 @@
 package obligo.node.host;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.node.deployment.Cluster;
@@ -32,7 +32,7 @@ final class SilenceCalls implements AutoCloseable {
   private final String self;
   private final Cluster cluster;
   private final Transport transport;
-  private final List<Integer> guessingNodes;
+
   private final ScheduledThreadPoolExecutor thread =
       new SerialThread(Thread.ofPlatform().daemon().name("process-watch"));
 
@@ -41,11 +41,7 @@ final class SilenceCalls implements AutoCloseable {
     this.self = self;
     this.cluster = cluster;
     this.transport = transport;
-    guessingNodes =
-        cluster.sources().all().stream()
-            .filter(Source::guessesAboutPosts)
-            .flatMap(source -> source.nodes().stream())
-            .toList();
+
     watch =
         new ProcessWatch(
             self,
@@ -56,9 +52,21 @@ final class SilenceCalls implements AutoCloseable {
   }
 
   void start() {
-    if (!guessingNodes.isEmpty()) {
-      var _ = thread.scheduleWithFixedDelay(watch::tick, 0, TICK_MS, TimeUnit.MILLISECONDS);
+    if (!cluster.sources().isEmpty()) {
+      var _ = thread.scheduleWithFixedDelay(this::tick, 0, TICK_MS, TimeUnit.MILLISECONDS);
     }
+  }
+
+  private void tick() {
+    if (guessingNodes().findAny().isPresent()) {
+      watch.tick();
+    }
+  }
+
+  private Stream<Integer> guessingNodes() {
+    return cluster.sources().all().stream()
+        .filter(Source::guessesAboutPosts)
+        .flatMap(source -> source.nodes().stream());
   }
 
   CompletableFuture<byte[]> serve(byte[] request) {
@@ -74,7 +82,7 @@ final class SilenceCalls implements AutoCloseable {
     out.writeVarint(TAG);
     out.writeText(silentProcess);
     byte[] request = out.toByteArray();
-    guessingNodes.stream()
+    guessingNodes()
         .flatMap(node -> cluster.seats().of(node).stream())
         .distinct()
         .filter(seat -> !seat.equals(self) && !seat.equals(silentProcess))

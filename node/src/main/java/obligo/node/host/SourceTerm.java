@@ -20,6 +20,7 @@ import obligo.sources.RecordCounts;
 import obligo.sources.RefusedPost;
 import obligo.sources.SavedPosts;
 import obligo.sources.SourceContext;
+import obligo.sources.SourceSettings;
 import obligo.sources.SourceStatus;
 import obligo.sources.StrandedEvents;
 import obligo.sources.TopicPosition;
@@ -57,6 +58,21 @@ final class SourceTerm {
       return List.of();
     }
 
+    /** What the journal is to say of the settings that the source goes by. */
+    default SourceSettings.Note settings() {
+      return SourceSettings.Note.FIRST;
+    }
+
+    /** Whether the journal's settings are later than those, and may not have been undone. */
+    default boolean mustWaitFor(SourceSettings.Note noted) {
+      return false;
+    }
+
+    /** The {@code lost_until} in this machine's own file, which can be edited while all is down. */
+    default long lostUntilMs() {
+      return 0;
+    }
+
     /** Whether the verdict log has epochs that the journal lacks. */
     boolean hasLostEpochs();
 
@@ -90,6 +106,7 @@ final class SourceTerm {
   private boolean hasNotedItsLoss;
   private @Nullable Overload overload;
   private volatile @Nullable SourceStatus status;
+  private volatile boolean awaitsItsSettings;
 
   SourceTerm(
       SourceJournal journal,
@@ -116,6 +133,11 @@ final class SourceTerm {
     clockOffsetMs = moment.offsetMs();
     source.begin(journal.position(), moment.steadyForMs(), nowMs);
     source.noteMonotonicClock(SourceTime.BOOT, clockOffsetMs);
+    awaitsItsSettings = monitor.mustWaitFor(source.notedSettings());
+    if (awaitsItsSettings) {
+      return;
+    }
+    source.noteLoss(monitor.lostUntilMs());
     savedMs = source.lastServedMs();
     if (monitor.hasPast()) {
       source.noteUnknownPast(nowMs);
@@ -148,6 +170,24 @@ final class SourceTerm {
     if (followsAStandIn()) {
       rescueStrandedEvents(nowMs);
     }
+    if (!source.notedSettings().equals(monitor.settings())) {
+      source.noteSettings(monitor.settings(), nowMs);
+      savePost(source.notePosition(nowMs));
+      awaitAllSaved();
+    }
+  }
+
+  /** It does nothing meanwhile, and is over once it need not wait any more. Any thread may ask. */
+  boolean awaitsItsSettings() {
+    return awaitsItsSettings;
+  }
+
+  /** Returns once the journal has all that it was given, or the lead is lost. */
+  void awaitAllSaved() {
+    var _ =
+        CompletableFuture.allOf(lastPost, unsavedSeal == null ? lastPost : unsavedSeal)
+            .handle((_, _) -> true)
+            .join();
   }
 
   private boolean followsAStandIn() {
@@ -178,7 +218,7 @@ final class SourceTerm {
   }
 
   boolean isOver() {
-    return journal.isOver();
+    return journal.isOver() || (awaitsItsSettings && !monitor.mustWaitFor(source.notedSettings()));
   }
 
   void end(String reason) {

@@ -8,32 +8,37 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import obligo.engine.heap.ProcessHeap;
 import obligo.formats.AddedTypes;
+import obligo.formats.BatchLimits;
 import obligo.model.Batch;
+import obligo.model.Position;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.deployment.Settings;
 import obligo.sources.SavedPosts;
-import obligo.sources.Source;
 import obligo.sources.SourceContext;
+import obligo.sources.SourceSettings;
 import obligo.storage.Journal;
+import obligo.storage.Outcome;
+import obligo.storage.journal.Frontier;
 
 /** Puts together what a node's source needs for each term in which this process leads it. */
 record SourceTerms(
     JournalReplica replica,
     Journal journal,
-    Source source,
+    SourceSettings own,
     Settings settings,
     ProcessHeap heap,
     SourceTime time)
     implements Supplier<Optional<SourceTerm>> {
+  private static final int GAPS_AT_ONCE = 256;
+
   @Override
   public Optional<SourceTerm> get() {
     origins().askAhead();
     OptionalLong unjudged = time.isKnown() ? replica.firstUnjudgedEpoch() : OptionalLong.empty();
-    if (unjudged.isEmpty()) {
+    if (unjudged.isEmpty() || !reachesItsFirstEpoch()) {
       return Optional.empty();
     }
-    boolean readsAgain =
-        source.isOfATopic() && unjudged.getAsLong() > replica.cluster.offset().firstEpoch();
+    boolean readsAgain = own.source().isOfATopic() && unjudged.getAsLong() > firstEpoch();
     Optional<List<Long>> bookmark = readsAgain ? replica.loggedBookmark() : Optional.of(List.of());
     return bookmark
         .map(NodeReader::new)
@@ -42,6 +47,36 @@ record SourceTerms(
                 journal
                     .forSource()
                     .map(held -> new SourceTerm(held, reader, this::context, time, origins())));
+  }
+
+  private long firstEpoch() {
+    return own.firstEpoch(replica.cluster.offset().firstEpoch());
+  }
+
+  /** Ends the epochs before an added node's first as gaps, some at each call. */
+  private boolean reachesItsFirstEpoch() {
+    if (!own.isAdded()) {
+      return true;
+    }
+    Frontier saved = journal.savedHere();
+    List<Batch> gaps = new ArrayList<>();
+    for (long epoch = saved.wholeEpochs();
+        epoch < firstEpoch() && gaps.size() < GAPS_AT_ONCE && !saved.closed();
+        epoch = gaps.getLast().through() + 1) {
+      long through = Math.min(firstEpoch() - 1, epoch + BatchLimits.MAX_THROUGH_EPOCHS);
+      gaps.add(new Batch(epoch, 0, List.of(), Batch.End.GAP, through, false, false));
+    }
+    return gaps.isEmpty()
+        || (replica.leading()
+            && replica.append(gaps, replica.cluster.vocabulary().schema()).join()
+                instanceof Outcome.Saved(Position next)
+            && next.epoch() >= firstEpoch());
+  }
+
+  /** It differs after a restore, and after the control log's loss was accepted. */
+  private long history() {
+    ControlWitness witness = replica.witness;
+    return (witness == null ? 0 : witness.incarnation()) ^ settings.incarnation().hashCode();
   }
 
   private OriginCalls origins() {
@@ -64,9 +99,9 @@ record SourceTerms(
 
   private SourceContext context(SavedPosts posts) {
     return new SourceContext(
-        source.narrowedTo(replica.address.participant(), replica.cluster.vocabulary().topology()),
-        replica.cluster.offset().firstEpoch(),
-        !settings.timetable().noHistory(),
+        own.source().narrowedTo(replica.address.participant(), replica.cluster.seats().names()),
+        firstEpoch(),
+        !own.isAdded() && !settings.timetable().noHistory(),
         replica.cluster.vocabulary().schema(),
         replica::newestSchema,
         replica.newQuota(settings),
@@ -101,7 +136,33 @@ record SourceTerms(
 
     @Override
     public boolean hasPast() {
-      return replica.cluster.offset().hasPast();
+      return own.isAdded() || replica.cluster.offset().hasPast();
+    }
+
+    @Override
+    public SourceSettings.Note settings() {
+      return own.noteIn(history());
+    }
+
+    /** Its own partition may lag, so only another history shows that a version is undone. */
+    @Override
+    public boolean mustWaitFor(SourceSettings.Note noted) {
+      return noted.version() > own.version()
+          && (noted.history() == history()
+              || !replica.knowsTheRules()
+              || replica
+                  .sourceSettings()
+                  .filter(it -> it.versionId() != own.versionId())
+                  .isPresent());
+    }
+
+    /** That file cannot name an added node, so any source's time counts for one. */
+    @Override
+    public long lostUntilMs() {
+      return replica.cluster.knownSources().history().atBirth().sources().all().stream()
+          .filter(it -> own.isAdded() || it.nodes().contains(replica.address.participant()))
+          .mapToLong(it -> it.timing().lostUntilMs())
+          .reduce(0, Math::max);
     }
 
     @Override

@@ -15,7 +15,7 @@ import obligo.storage.Transport;
 /**
  * What a process knows of time, for its sources.
  *
- * @param origin empty if it has no source
+ * @param origin empty if the cluster has no source
  * @param calls by which it asks when other folders began
  * @param processes says when one has fallen silent
  * @param isRevoked says that of the token with a fingerprint

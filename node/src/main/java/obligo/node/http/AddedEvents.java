@@ -10,7 +10,9 @@ import obligo.language.Formula;
 import obligo.language.Place;
 import obligo.language.Rule;
 import obligo.language.RuleSet;
+import obligo.language.State;
 import obligo.language.Trigger;
+import obligo.model.Deferred;
 import obligo.model.EventType;
 import obligo.node.deployment.Cluster;
 import obligo.node.report.ClusterStatus;
@@ -42,14 +44,45 @@ record AddedEvents(Cluster cluster, LongSupplier earliestStart, Supplier<Cluster
     for (Rule rule : doubtful) {
       long firstRead = Math.max(0, start - lookBacks[rules.indexOf(rule)]);
       for (Read read : readsOf(rule)) {
-        if (read.type.id() >= base.schema().types().size()) {
-          throw Problem.badRequest(
-              "nothing was changed: the rule %s reads the new event '%s', whose records the source of %s passes over until it is declared. Apply the declaration first, and then the rule"
-                  .formatted(rule.name(), read.type.name(), cluster.nameOf(read.node)));
-        }
-        requireSavedFrom(firstRead, rule, read.type, nodes.get(read.node));
+        requireDeclaredIn(base, "the rule " + rule.name(), read);
+        requireSavedFrom(
+            firstRead, "the rule " + rule.name(), read.type, statusOf(read.node, nodes));
       }
     }
+  }
+
+  /** The same for the events of each new state, from the version's start. */
+  void requireSavedForStates(RuleSet base, Amendment change) {
+    int firstTypes = cluster.vocabulary().schema().types().size();
+    var nodes = new Deferred<>(() -> status.get().nodes());
+    var start = new Deferred<>(earliestStart::getAsLong);
+    for (State state :
+        change.next().states().subList(base.states().size(), change.next().states().size())) {
+      EventType type = state.from().id() > state.to().id() ? state.from() : state.to();
+      for (int node : type.id() < firstTypes ? List.<Integer>of() : cluster.sources().nodes()) {
+        requireDeclaredIn(base, "the state " + state.name(), new Read(type, node));
+        if (!statusOf(node, nodes.get()).closed()) {
+          requireSavedFrom(
+              start.get(), "the state " + state.name(), type, statusOf(node, nodes.get()));
+        }
+      }
+    }
+  }
+
+  private void requireDeclaredIn(RuleSet base, String reader, Read read) {
+    if (read.type.id() >= base.schema().types().size()) {
+      throw Problem.badRequest(
+          "nothing was changed: %s reads the new event '%s', whose records the source of %s passes over until it is declared. Apply the declaration first, and then %1$s"
+              .formatted(reader, read.type.name(), cluster.nameOf(read.node)));
+    }
+  }
+
+  private ClusterStatus.Node statusOf(int node, List<ClusterStatus.Node> nodes) {
+    String name = cluster.nameOf(node);
+    return nodes.stream()
+        .filter(it -> it.name().equals(name))
+        .findAny()
+        .orElseThrow(() -> Problem.unavailable("nothing was changed: nothing is known of " + name));
   }
 
   /** An added event, at a node with a source. */
@@ -75,8 +108,8 @@ record AddedEvents(Cluster cluster, LongSupplier earliestStart, Supplier<Cluster
     for (Rule rule : rules) {
       for (Read trigger : triggersOf(rule)) {
         String node = cluster.nameOf(trigger.node);
-        SourceStatus source = nodes.get(trigger.node).source();
-        if (source == null && !nodes.get(trigger.node).closed()) {
+        SourceStatus source = statusOf(trigger.node, nodes).source();
+        if (source == null && !statusOf(trigger.node, nodes).closed()) {
           throw Problem.unavailable(
               "nothing was changed: the source of %s does not say whether it has passed over '%s'"
                   .formatted(node, trigger.type.name()));
@@ -111,7 +144,8 @@ record AddedEvents(Cluster cluster, LongSupplier earliestStart, Supplier<Cluster
     return !(atom.place() instanceof Place.Named named) || named.members().contains(node);
   }
 
-  private void requireSavedFrom(long firstRead, Rule rule, EventType type, ClusterStatus.Node at) {
+  private void requireSavedFrom(
+      long firstRead, String reader, EventType type, ClusterStatus.Node at) {
     SourceStatus source = at.source();
     long savedFrom =
         (source == null ? List.<KnownTypes.Step>of() : source.knownTypes())
@@ -126,9 +160,9 @@ record AddedEvents(Cluster cluster, LongSupplier earliestStart, Supplier<Cluster
                 .fromEpoch();
     if (firstRead < savedFrom) {
       throw Problem.badRequest(
-          "nothing was changed: the rule %s would look for '%s' in epochs before %s, when the source of %s still passed it over. Apply it %d epochs from now"
+          "nothing was changed: %s would look for '%s' in epochs before %s, when the source of %s still passed it over. Apply it %d epochs from now"
               .formatted(
-                  rule.name(),
+                  reader,
                   type.name(),
                   cluster.times().start(savedFrom),
                   at.name(),

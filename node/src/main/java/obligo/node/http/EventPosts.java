@@ -26,6 +26,7 @@ import obligo.sources.RecordJson;
 import obligo.sources.RefusedPost;
 import obligo.sources.Source;
 import obligo.sources.SourceRecord;
+import obligo.sources.SourceSettings;
 import obligo.sources.Sources;
 import obligo.sources.WriterPosition;
 import obligo.storage.Outcome;
@@ -77,8 +78,7 @@ final class EventPosts {
   void post(Request request, String name) throws IOException {
     int node = nodeWithSource(request.grant(), name);
     if (RefusalNotices.isOne(request)) {
-      send(
-          notices.hear(request, ingest.requireLead(request, node).source().orElseThrow()), request);
+      send(notices.hear(request, sourceOf(ingest.requireLead(request, node))), request);
       return;
     }
     try {
@@ -185,10 +185,22 @@ final class EventPosts {
   }
 
   private OptionalInt nodeThatTakesPosts(String name) {
-    return host.cluster().vocabulary().topology().number(name).stream()
-        .filter(
-            node -> host.cluster().sources().at(node).filter(it -> !it.isOfATopic()).isPresent())
+    return host.cluster().seats().names().number(name).stream()
+        .filter(this::mayTakePosts)
         .findAny();
+  }
+
+  /** A post for a node that this process has not heard of is left to that node's leader. */
+  private boolean mayTakePosts(int node) {
+    return host.cluster().mayGainASource(node)
+        || host.cluster().sources().at(node).filter(it -> !it.isOfATopic()).isPresent();
+  }
+
+  private static NodeSource sourceOf(JournalReplica journal) {
+    return journal
+        .source()
+        .filter(it -> !it.source().isOfATopic())
+        .orElseThrow(() -> Ingest.notHeardOf(journal));
   }
 
   private int nodeWithSource(Grant grant, String name) {
@@ -201,31 +213,32 @@ final class EventPosts {
             .names()
             .number(name)
             .orElseThrow(() -> Problem.notFound("there is no node " + name));
-    if (host.cluster().sources().at(node).isEmpty()) {
+    if (mayTakePosts(node)) {
+      return node;
+    } else if (host.cluster().sources().at(node).isEmpty()) {
       throw Problem.notFound(
-          "%s takes batches, at /v1/batches, since %s did not name it when the cluster began"
+          "%s takes batches, at /v1/batches, since %s did not name it when it began"
               .formatted(name, Sources.FILE));
-    } else if (host.cluster().sources().at(node).orElseThrow().isOfATopic()) {
-      throw Problem.notFound(name + " reads a topic of Kafka; write its events there");
     }
-    return node;
+    throw Problem.notFound(name + " reads a topic of Kafka; write its events there");
   }
 
   private void saveHere(Request request, int node) throws IOException {
     long startNanos = System.nanoTime();
     JournalReplica journal = ingest.requireLead(request, node);
-    NodeSource source = journal.source().orElseThrow();
+    NodeSource source = sourceOf(journal);
+    SourceSettings settings = source.settings();
     NodeSource.Answer answer;
     try (NodeSource.Arrival arrival = source.arrive()) {
       String sender = LiveSource.NO_WRITER;
       try {
-        var query = PostQuery.of(request, source.source());
+        var query = PostQuery.of(request, settings.source());
         sender = query.sender();
         byte[] body = plainBody(request);
-        List<SourceRecord> records = read(request, body, node);
-        SourceRecord.Id key = key(request, body, source.source(), records).orElse(null);
+        List<SourceRecord> records = read(request, body, node, settings);
+        SourceRecord.Id key = key(request, body, settings.source(), records).orElse(null);
         LiveSource.Post post = query.post(records, key, arrival.arrivedMs(), host.clock().nowMs());
-        answer = arrival.save(post, Tokens.fingerprint(request.token()));
+        answer = arrival.save(post, Tokens.fingerprint(request.token()), settings);
       } catch (IOException | RuntimeException refusal) {
         // A post that was cut short may be an old attempt, and gets a notice.
         boolean isCutShort = request.rawBody().hasFailed();
@@ -237,11 +250,21 @@ final class EventPosts {
           // A journal that takes nothing is the deeper cause, which the writer should hear.
           throw journal.whyRefusing().map(Problem::unavailable).orElse(problem);
         }
+        if (statusOf(refusal) == 400) {
+          requireInForce(source, settings);
+        }
         throw refusal;
       }
     }
     send(answer, request);
     metrics.acknowledged(System.nanoTime() - startNanos);
+  }
+
+  /** A writer drops or mends what is refused, so only the settings in force may refuse it. */
+  private static void requireInForce(NodeSource source, SourceSettings settings) {
+    if (source.areOutdated(settings)) {
+      throw Problem.unavailable("the source has been changed; send the request again");
+    }
   }
 
   private void send(NodeSource.Answer answer, Request request) throws IOException {
@@ -270,13 +293,15 @@ final class EventPosts {
   /** {@code GET /v1/nodes/NODE/writers/NAME}: where an exact writer goes on. */
   void position(Request request, String name, String writer) throws IOException {
     int node = nodeWithSource(request.grant(), name);
-    Source source = host.cluster().sources().at(node).orElseThrow();
-    if (!source.isExact() || !source.timing().writers().contains(writer)) {
-      throw Problem.notFound(
-          "%s gives %s no exact writer %s".formatted(Sources.FILE, name, Json.quote(writer)));
-    }
     try {
-      send(ingest.requireLead(request, node).source().orElseThrow().positionOf(writer), request);
+      NodeSource source = sourceOf(ingest.requireLead(request, node));
+      SourceSettings settings = source.settings();
+      if (!settings.source().isExact() || !settings.source().timing().writers().contains(writer)) {
+        requireInForce(source, settings);
+        throw Problem.notFound(
+            "%s gives %s no exact writer %s".formatted(Sources.FILE, name, Json.quote(writer)));
+      }
+      send(source.positionOf(writer), request);
     } catch (Problem problem) {
       if (problem.location().isEmpty() || request.relayed()) {
         throw problem;
@@ -326,8 +351,11 @@ final class EventPosts {
   }
 
   private boolean goesByTimes(int node) {
-    Source source = host.cluster().sources().at(node).orElseThrow();
-    return !source.isExact() && !source.isByArrival();
+    return host.cluster()
+        .sources()
+        .at(node)
+        .filter(it -> !it.isExact() && !it.isByArrival())
+        .isPresent();
   }
 
   private static Optional<byte[]> bodyIfThereIsRoom(Request request) {
@@ -359,10 +387,11 @@ final class EventPosts {
     return unpacked.requireSound();
   }
 
-  private List<SourceRecord> read(Request request, byte[] body, int node) {
+  private List<SourceRecord> read(Request request, byte[] body, int node, SourceSettings settings) {
     return formats.read(
         request,
         node,
+        settings,
         json -> json.read(body, node, host.clock().nowMs(), request.memory()::reserve),
         RecordFormats::anyIsPassedOver);
   }

@@ -137,13 +137,24 @@ final class Ingest {
       }
     }
     requireGrant(grant, node);
+    // Asked first, since what it has heard only grows.
+    boolean isUnheardOf = host.cluster().mayGainASource(node);
     if (host.cluster().sources().at(node).isPresent()) {
       String name = host.cluster().nameOf(node);
       throw Problem.badRequest(
           "%s keeps its own epochs, since sources.json names it; post its events to /v1/nodes/%s/events"
               .formatted(name, name));
     }
-    return requireLead(request, node);
+    JournalReplica journal = requireLead(request, node);
+    if (isUnheardOf) {
+      throw notHeardOf(journal);
+    }
+    return journal;
+  }
+
+  static Problem notHeardOf(JournalReplica journal) {
+    return Problem.unavailable(
+        journal.name() + " has yet to hear whether it takes batches or has a source");
   }
 
   JournalReplica requireLead(Request request, int node) {

@@ -15,8 +15,8 @@ import obligo.node.host.Host;
 import obligo.sources.RecordJson;
 import obligo.sources.RecordMaker;
 import obligo.sources.RefusedPost;
-import obligo.sources.Source;
 import obligo.sources.SourceRecord;
+import obligo.sources.SourceSettings;
 
 /**
  * Reads sources' records. One is passed over, or refused for an unknown node, only on the control
@@ -24,7 +24,8 @@ import obligo.sources.SourceRecord;
  */
 final class RecordFormats {
   /** The means to read a node's records, and what they were made from. */
-  private record Format(Vocabulary known, List<State> states, long notedFields, RecordJson json) {}
+  private record Format(
+      long settingsId, Vocabulary known, List<State> states, long notedFields, RecordJson json) {}
 
   private record Read<T>(T records, Vocabulary under) {}
 
@@ -48,7 +49,12 @@ final class RecordFormats {
   }
 
   /** {@code reading} is repeated if it passed something over, and more has been declared. */
-  <T> T read(Request request, int node, Function<RecordJson, T> reading, Predicate<T> passesOver) {
+  <T> T read(
+      Request request,
+      int node,
+      SourceSettings settings,
+      Function<RecordJson, T> reading,
+      Predicate<T> passesOver) {
     RequestMemory memory = request.memory();
     long undecoded = memory.reserved();
     host.journal(node).ifPresent(journal -> schemas.requireFieldsOf(journal, request));
@@ -60,7 +66,7 @@ final class RecordFormats {
               readers -> {
                 memory.shrinkTo(undecoded);
                 Vocabulary known = readers.vocabulary();
-                return new Read<>(reading.apply(format(node, known)), known);
+                return new Read<>(reading.apply(format(node, settings, known)), known);
               });
       if (!passesOver.test(read.records)) {
         return read.records;
@@ -75,25 +81,31 @@ final class RecordFormats {
 
   RefusedPost salvage(int node, byte[] body) {
     Vocabulary known = schemas.heardOf().vocabulary();
-    RefusedPost post = format(node, known).salvage(body, host.clock().nowMs());
+    RefusedPost post =
+        format(node, host.newestSources().at(node).orElseThrow(), known)
+            .salvage(body, host.clock().nowMs());
     post.wasReadWith(known.schema().types().size());
     return post;
   }
 
   @SuppressWarnings("ReferenceEquality") // To compare them is to read every declaration.
-  private RecordJson format(int node, Vocabulary known) {
-    RuleSet rules = host.newestRules();
+  private RecordJson format(int node, SourceSettings settings, Vocabulary known) {
+    RuleSet rules = host.newestSources().rulebook().newest();
     long noted = host.journal(node).map(journal -> journal.knownFields().digest()).orElse(0L);
     Format format = formats.get(node);
     if (format == null
+        || format.settingsId != settings.versionId()
         || format.known != known
         || format.states != rules.states()
         || format.notedFields != noted) {
-      Source source = host.cluster().sources().at(node).orElseThrow();
+
       Vocabulary first = host.cluster().vocabulary();
       boolean areNoted = noted == AddedTypes.digestOfFields(known.schema());
-      var maker = new RecordMaker(source, known, rules.states(), first.schema(), secret, areNoted);
-      format = new Format(known, rules.states(), noted, new RecordJson(maker));
+      var maker =
+          new RecordMaker(
+              settings.source(), known, rules.states(), first.schema(), secret, areNoted);
+      format =
+          new Format(settings.versionId(), known, rules.states(), noted, new RecordJson(maker));
       formats.put(node, format);
     }
     return format.json;

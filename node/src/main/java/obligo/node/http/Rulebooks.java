@@ -15,10 +15,12 @@ import obligo.control.Proposal;
 import obligo.formats.AddedTypes;
 import obligo.formats.Json;
 import obligo.language.Amendment;
+import obligo.language.ChangeDetails;
 import obligo.language.Circumstances;
 import obligo.language.Difference;
 import obligo.language.RuleSetJson;
 import obligo.language.Rulebook;
+import obligo.model.BadInput;
 import obligo.model.EpochOffset;
 import obligo.model.Epochs;
 import obligo.model.Topology;
@@ -34,6 +36,9 @@ import obligo.node.report.RuleChange;
 import obligo.node.report.RuleHistory;
 import obligo.node.report.RuleVersions;
 import obligo.node.report.Stragglers;
+import obligo.sources.SourceChange;
+import obligo.sources.SourceHistory;
+import obligo.sources.Sources;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -154,6 +159,9 @@ final class Rulebooks {
               .writeNumberProperty("version", number)
               .writeNumberProperty("start", host.cluster().offset().external(version.start()));
           RuleSetJson.write(version.ruleSet(), out);
+          String sources =
+              host.cluster().knownSources().history().under(rulebook.upTo(number)).text();
+          out.writeStringProperty("sources", sources.isEmpty() ? null : sources);
           out.writeEndObject();
         });
   }
@@ -193,11 +201,11 @@ final class Rulebooks {
               + "' is new, but this cluster takes undeclared types, so a node that had not heard of"
               + " the change would save such events as payload; start another cluster for that");
     }
-    if (!difference.states().isEmpty() && !host.cluster().sources().isEmpty()) {
-      throw Problem.badRequest(
-          "the state '%s' is new, but a source guards only the cluster's first states against late events; use 'since' over its two events"
-              .formatted(difference.states().getFirst()));
-    }
+    SourceHistory sources =
+        host.cluster().knownSources().follow(rulebook).under(rulebook.upTo(base.number()));
+    Optional<String> sourcesJson = body.find("sources").map(Json::text);
+    List<SourceChange> ofSources =
+        sourcesJson.map(text -> changesOf(sources, text, amendment)).orElse(List.of());
     if (!difference.declared().isEmpty()) {
       AddedTypes.requireDistinct(amendment.next().schema());
     }
@@ -205,17 +213,42 @@ final class Rulebooks {
         base.number() < rulebook.version()
             ? Circumstances.NONE
             : new Circumstances(present(amendment, base, token), spared(difference, base, token));
+    ChangeDetails details =
+        amendment
+            .details()
+            .with(
+                SourceChange.toLog(ofSources, sourcesJson.orElse(""), amendment.next().topology()))
+            .madeAt(host.clock().nowMs());
+
     Proposal proposal =
         host.cluster()
-            .propose(base, amendment.madeIn(circumstances))
+            .propose(base, amendment.with(details).madeIn(circumstances))
             .delayedByAtMost(LateStart.LONG_WAIT_EPOCHS);
+    Proposal ifItWaited =
+        details.startsNow()
+            ? host.cluster().propose(base, amendment.with(ChangeDetails.NONE))
+            : proposal;
+    var planned =
+        new RuleChange(
+            base.number(),
+            null,
+            ifItWaited.lookBacks().extra(),
+            List.of(),
+            details.startsNow() ? stillWaiting(rulebook, base, amendment) : List.of(),
+            ofSources,
+            difference);
     refuseLateAbandonment(rulebook, difference.abandoned(), token);
     if (base.number() == rulebook.version()) {
       refuseAbandonmentAfterALeap(difference.abandoned(), token);
       refuseClosedNodes(base.ruleSet().topology(), amendment.next().topology(), token);
       LongSupplier earliest = () -> earliestStart(token);
-      new AddedEvents(host.cluster(), earliest, () -> status.glance(token))
-          .requireSavedSinceRead(base.ruleSet(), amendment);
+      var events = new AddedEvents(host.cluster(), earliest, () -> status.glance(token));
+      events.requireSavedSinceRead(base.ruleSet(), amendment);
+      if (!difference.states().isEmpty() && !sources.sources().isEmpty()) {
+        events.requireSavedForStates(base.ruleSet(), amendment);
+        new AddedStates(sources, () -> status.glance(token))
+            .requireThatNoneIsMisread(difference.states().getFirst());
+      }
       var fields =
           new AddedFields(
               host.cluster(),
@@ -225,16 +258,15 @@ final class Rulebooks {
       fields.requireSavedSinceRead(amendment);
       fields.requireThatRepeatsCanBeTold(amendment);
     }
-    if (difference.changesNothing() || isDryRun) {
+    if (planned.changesNothing() || isDryRun) {
       if (base.number() != rulebook.version()) {
         throw stale(rulebook.version());
       }
       Optional<Proposal.TooLate> late = proposal.tooLateIn(controlState());
-      if (late.isPresent() && !difference.changesNothing()) {
+      if (late.isPresent() && !planned.changesNothing()) {
         throw refusalOf(late.get());
       }
-      return new RuleChange(
-          base.number(), null, proposal.lookBacks().extra(), List.of(), difference);
+      return planned;
     }
     return switch (host.controlLog()
         .flatMap(leader -> leader.amend(proposal))
@@ -249,12 +281,8 @@ final class Rulebooks {
         if (!difference.declared().isEmpty() && !host.cluster().sources().isEmpty()) {
           Schemas.outwaitEarlierWords();
         }
-        yield new RuleChange(
-            version,
-            start,
-            proposal.lookBacks().extra(),
-            RuleVersions.LateRule.allOf(made, host.cluster().offset()),
-            difference);
+        yield planned.madeAs(
+            version, start, RuleVersions.LateRule.allOf(made, host.cluster().offset()));
       }
       case Proposal.Stale(int version) -> throw stale(version);
       case Proposal.TooLate late -> throw refusalOf(late);
@@ -263,14 +291,38 @@ final class Rulebooks {
     };
   }
 
+  private static List<SourceChange> changesOf(SourceHistory base, String text, Amendment change) {
+    try {
+      return SourceChange.between(base, text, change);
+    } catch (BadInput e) {
+      throw new BadInput(Sources.FILE + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** The rules that a change keeps, and which the base would start after it. */
+  private List<String> stillWaiting(Rulebook rulebook, Rulebook.Version base, Amendment change) {
+    long earliest =
+        base.number() < rulebook.version()
+            ? rulebook.version(base.number() + 1).notice()
+            : controlState().earliestNotice();
+    return base.starts()
+        .lateRules()
+        .filter(rule -> base.starts().of(rule) > earliest)
+        .mapToObj(base::ruleName)
+        .filter(name -> !change.difference().removed().contains(name))
+        .toList();
+  }
+
   /**
    * Has new states be followed from now on, so that a ledger may restate as soon as the change is
-   * made. Not so if their events are new too: until the commit no restatement can hold those.
+   * made. Not so if their events are new too: until the commit no restatement can hold those. Nor
+   * with sources, whose open epochs were read without them.
    */
   private long present(Amendment change, Rulebook.Version base, String token) {
     List<String> added = change.difference().states();
     int types = base.ruleSet().schema().types().size();
     if (added.isEmpty()
+        || !host.cluster().sources().isEmpty()
         || change.next().states().stream()
             .anyMatch(it -> Math.max(it.from().id(), it.to().id()) >= types)) {
       return Epochs.FOREVER;
@@ -346,7 +398,7 @@ final class Rulebooks {
         "nothing was changed: a changed rule, or one of 'on start', reads "
             + late.delay()
             + " epochs further back than the journals reach, and every change would have to wait that long."
-            + " Add a changed rule's new form under another name, which waits by itself, and remove the old form once that has started");
+            + " Add a changed rule's new form under another name, which waits by itself, and remove the old form once that has started. Or give --start now, and what needs the older time is undecided");
   }
 
   private static Problem unknown() {

@@ -12,6 +12,8 @@ import obligo.node.host.NodeSource;
 import obligo.node.report.ReportJson;
 import obligo.node.security.Tokens;
 import obligo.sources.LiveSource;
+import obligo.sources.Source;
+import obligo.sources.SourceSettings;
 import obligo.sources.TopicPosition;
 import obligo.sources.TopicPost;
 import obligo.sources.TopicRecords;
@@ -38,14 +40,17 @@ record Topics(Host host, Leaders leaders, RecordFormats formats) {
         host.journal(node)
             .filter(JournalReplica::leading)
             .flatMap(JournalReplica::source)
+            .filter(it -> it.source().isOfATopic())
             .orElseThrow(() -> Problem.unavailable("this process does not lead " + name));
     byte[] body = request.body(Ingest.MAX_BODY_BYTES, "a message may have at most 15 MiB");
     TopicPost post = TopicPost.parse(body, request.memory()::reserve);
     long nowMs = host.clock().nowMs();
+    SourceSettings settings = source.settings();
     List<TopicRecords> parts =
         formats.read(
             request,
             node,
+            settings,
             json ->
                 post.parts().stream()
                     .map(part -> TopicRecords.read(part, json, nowMs, request.memory()::reserve))
@@ -56,13 +61,16 @@ record Topics(Host host, Leaders leaders, RecordFormats formats) {
                         it ->
                             it.namesAnUnknownNode()
                                 || it.given().stream().anyMatch(RecordFormats::anyIsPassedOver)));
-    answer(request, source.feed(post, parts));
+    answer(request, source.feed(post, parts, settings));
   }
 
   void skip(Request request, String name) throws IOException {
     int node =
-        host.cluster().vocabulary().topology().number(name).stream()
-            .filter(it -> host.cluster().sources().at(it).isPresent())
+        host.cluster().seats().names().number(name).stream()
+            .filter(
+                it ->
+                    host.cluster().mayGainASource(it)
+                        || host.cluster().sources().at(it).isPresent())
             .findAny()
             .orElseThrow(() -> Problem.notFound("no node with a source is called " + name));
     String text = text(request);
@@ -129,7 +137,8 @@ record Topics(Host host, Leaders leaders, RecordFormats formats) {
   private static void declareGap(Request request, NodeSource source) throws IOException {
     try (NodeSource.Arrival arrival = source.arrive()) {
       var gap = new LiveSource.Post(LiveSource.NO_WRITER, List.of(), arrival.arrivedMs(), 0, true);
-      if (arrival.save(gap, Tokens.fingerprint(request.token())) instanceof NodeSource.NotSaved) {
+      if (arrival.save(gap, Tokens.fingerprint(request.token()), source.settings())
+          instanceof NodeSource.NotSaved) {
         throw Problem.unavailable("this process has lost the lead, or its journal is slow");
       }
     }
@@ -164,8 +173,11 @@ record Topics(Host host, Leaders leaders, RecordFormats formats) {
   }
 
   private int nodeWithTopic(String name) {
-    return host.cluster().vocabulary().topology().number(name).stream()
-        .filter(host.cluster().sources().nodesWithTopics()::contains)
+    return host.cluster().seats().names().number(name).stream()
+        .filter(
+            it ->
+                host.cluster().mayGainASource(it)
+                    || host.cluster().sources().at(it).filter(Source::isOfATopic).isPresent())
         .findAny()
         .orElseThrow(() -> Problem.notFound("no node that reads a topic is called " + name));
   }

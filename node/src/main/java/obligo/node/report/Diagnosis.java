@@ -116,7 +116,7 @@ public final class Diagnosis {
   private long mostEpochsWaited(String node) {
     return cluster
         .sources()
-        .at(cluster.vocabulary().topology().number(node).orElse(-1))
+        .at(cluster.seats().names().number(node).orElse(-1))
         .map(it -> (it.timing().maxLatenessMs() + it.timing().recoveryMs()) / it.times().epochMs())
         .orElse(0L);
   }

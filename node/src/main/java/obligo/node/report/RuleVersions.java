@@ -1,8 +1,11 @@
 package obligo.node.report;
 
+import java.time.Instant;
 import java.util.List;
+import obligo.language.ChangeDetails;
 import obligo.language.Rulebook;
 import obligo.model.EpochOffset;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The answer to {@code GET /v1/rules}.
@@ -15,6 +18,8 @@ public record RuleVersions(int version, List<Version> versions) {
    * open instances were given up with it, and those that start later than it does.
    *
    * @param statesFrom the epoch from which the states that it adds are followed
+   * @param madeAt in ISO 8601. The first version has no such time, nor has one from before format
+   *     level 10
    */
   public record Version(
       int version,
@@ -22,7 +27,11 @@ public record RuleVersions(int version, List<Version> versions) {
       int rules,
       List<String> abandoned,
       List<LateRule> lateRules,
-      long statesFrom) {}
+      long statesFrom,
+      boolean startsNow,
+      @Nullable String madeAt,
+      @Nullable String by,
+      @Nullable String why) {}
 
   /** A rule that waits until the journals hold all that it reads, and its first epoch. */
   public record LateRule(String rule, long start) {
@@ -40,16 +49,21 @@ public record RuleVersions(int version, List<Version> versions) {
   public static RuleVersions of(Rulebook rulebook, EpochOffset offset) {
     return new RuleVersions(
         rulebook.version(),
-        rulebook.versions().stream()
-            .map(
-                each ->
-                    new Version(
-                        each.number(),
-                        offset.external(each.start()),
-                        each.summary().rules().size(),
-                        each.abandoned(),
-                        LateRule.allOf(each, offset),
-                        offset.external(each.statesFrom())))
-            .toList());
+        rulebook.versions().stream().map(each -> versionOf(each, offset)).toList());
+  }
+
+  private static Version versionOf(Rulebook.Version version, EpochOffset offset) {
+    ChangeDetails details = version.details();
+    return new Version(
+        version.number(),
+        offset.external(version.start()),
+        version.summary().rules().size(),
+        version.abandoned(),
+        LateRule.allOf(version, offset),
+        offset.external(version.statesFrom()),
+        details.startsNow(),
+        details.madeAtMs() == 0 ? null : Instant.ofEpochMilli(details.madeAtMs()).toString(),
+        details.by().isEmpty() ? null : details.by(),
+        details.why().isEmpty() ? null : details.why());
   }
 }

@@ -1,12 +1,13 @@
 // All the rules with their counts, and one rule with its verdicts.
 
 import { catalog, poll } from "./api.js";
-import { html, link, pairs, show } from "./dom.js";
+import { card, html, link, pairs, show } from "./dom.js";
 import { feed } from "./feed.js";
 import { counted, listed, percent, whole } from "./format.js";
 import { figure } from "./overview.js";
 
 const EVERY_MS = 5000;
+const VERSIONS_EVERY_MS = 30_000;
 const PAGE_ROWS = 100;
 const NONE = { met: 0, broken: 0, undecided: 0 };
 const COUNTS = Object.keys(NONE);
@@ -56,6 +57,26 @@ const ORDERS = {
   "broken share": descending(brokenShare),
 };
 
+function versionRow({ version, start, rules, made_at, by, why }) {
+  const numbers = [version, start, rules].map((number) => html("td.number", whole(number)));
+  return html("tr", numbers, [made_at, by, why].map((text) => html("td", text)));
+}
+
+/** The newest versions, and who made each. */
+function versionsCard(signal) {
+  const [remark, body] = [html("span.where"), html("tbody")];
+  poll("v1/rules", VERSIONS_EVERY_MS, signal, {
+    onAnswer({ versions }) {
+      show(remark, versions.length > PAGE_ROWS && `the last ${PAGE_ROWS} of ${whole(versions.length)}`);
+      show(body, versions.slice(-PAGE_ROWS).reverse().map(versionRow));
+    },
+    onFailure: (error) => show(remark, html("span.complaint", error.message)),
+  });
+  const numbers = ["version", "first epoch", "rules"].map((name) => html("th.number", name));
+  const head = html("thead", html("tr", numbers, ["applied", "by", "why"].map((name) => html("th", name))));
+  return card("Versions", remark, html("table.versions", head, body));
+}
+
 export function rulesPage(signal) {
   const view = { rules: [], order: "broken", rows: PAGE_ROWS, remark: "" };
   const change = (changes) => draw(Object.assign(view, changes));
@@ -90,6 +111,7 @@ export function rulesPage(signal) {
     html("div.banner", html("h1", "Rules"), search, facts),
     html("div.card.wide", html("table.rules", head, body)),
     more,
+    versionsCard(signal),
   );
 }
 

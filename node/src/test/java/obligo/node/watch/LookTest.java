@@ -67,6 +67,7 @@ class LookTest {
             List.of(),
             Map.of(),
             false,
+            1,
             List.of());
     var lead =
         new ProcessReport.Lead(

@@ -45,6 +45,18 @@ public record Reign(Rulebook rulebook, Version version) {
         .orElse(FOREVER);
   }
 
+  /**
+   * Whether it may read epochs that journals had no reason to keep. Only a rule that was started at
+   * once can, by this version or by an earlier one that had it.
+   */
+  public boolean mayLackHistory(Instance instance) {
+    Rule rule = ruleOf(instance);
+    return instance.epoch() - Reach.of(rule.formula()).back() < version.starts().keptFrom()
+        && rulebook.versions().subList(0, version.number()).reversed().stream()
+            .takeWhile(each -> each.summary().rules().contains(rule.name()))
+            .anyMatch(each -> each.details().startsNow());
+  }
+
   private boolean has(int version, Rule rule) {
     return version > 0 && rulebook.version(version).ruleSet().rules().contains(rule);
   }

@@ -31,6 +31,18 @@ public final class Trace {
     }
   }
 
+  /** The same trace, with gaps that hold nothing in place of the epochs before one. */
+  public Trace forgettingBefore(long epoch) {
+    var rest = new Trace(List.of());
+    for (List<Epoch> epochs : nodes) {
+      List<Epoch> kept = new ArrayList<>(epochs);
+      kept.subList(0, (int) Math.min(epoch, kept.size()))
+          .replaceAll(_ -> new Epoch(List.of(), Batch.End.GAP, false));
+      rest.nodes.add(kept);
+    }
+    return rest;
+  }
+
   private static void save(List<Epoch> epochs, Batch batch) {
     while (epochs.size() <= batch.through()) {
       epochs.add(Epoch.TO_COME);

@@ -44,6 +44,7 @@ final class Audit {
   private final Oracle asSaved;
   private final Oracle asPaced;
   private final Oracle byEpoch;
+  private final Oracle asKept;
   private final List<Violation> violations = new ArrayList<>();
 
   Audit(Scenario scenario, Reign reign, List<Ledger> ledgers) {
@@ -54,6 +55,11 @@ final class Audit {
     this.trace = new Trace(scenario.workload().batches());
     this.asSaved = new Oracle(ruleSet, trace, (node, epoch) -> ledgers.get(node).savedAtMs(epoch));
     this.byEpoch = new Oracle(ruleSet, trace, Knowledge.BY_EPOCH);
+    this.asKept =
+        new Oracle(
+            ruleSet,
+            trace.forgettingBefore(reign.version().starts().keptFrom()),
+            Knowledge.BY_EPOCH);
     Knowledge paced = (node, epoch) -> ledgers.get(node).endOfEpochMs(epoch);
     this.asPaced = new Oracle(ruleSet, trace, silentNode().map(paced::without).orElse(paced));
   }
@@ -78,6 +84,8 @@ final class Audit {
       } else if (isRetired(logged)) {
         checkEvidence(logged);
         checkRetiredOnTime(logged);
+      } else if (lacksHistory(logged)) {
+        checkEvidence(logged);
       } else if (isRight(logged)) {
         checkEvidence(logged);
         checkDelay(logged);
@@ -104,6 +112,17 @@ final class Audit {
     }
     Oracle.Ruling right = byEpoch.rule(logged.instance());
     return right.verdict() == Verdict.UNDECIDED || right.knownAt() > lastChance;
+  }
+
+  /** Whether it is undecided, and what the journals had to keep leaves it open. */
+  private boolean lacksHistory(Logged logged) {
+    if (logged.verdict() != Verdict.UNDECIDED || !reign.mayLackHistory(logged.instance())) {
+      return false;
+    }
+    Oracle.Ruling right = asKept.rule(logged.instance());
+
+    return right.verdict() == Verdict.UNDECIDED
+        || right.knownAt() > reign.lastChance(logged.instance());
   }
 
   private void checkRetiredOnTime(Logged logged) {

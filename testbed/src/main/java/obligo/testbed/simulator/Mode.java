@@ -73,7 +73,10 @@ public enum Mode {
   LANGUAGE_HEALTHY,
   LANGUAGE_SILENT,
   LANGUAGE_CHANGING,
-  LANGUAGE_HARSH;
+  LANGUAGE_HARSH,
+  /** As changing, and most changes start every rule at once, whatever the journals still hold. */
+  STARTING_NOW,
+  LANGUAGE_STARTING_NOW;
 
   /** The mix of a campaign that names no mode. A loaded run takes as long as fifty others. */
   public static Mode of(long seed) {
@@ -93,7 +96,7 @@ public enum Mode {
       case LANGUAGE -> FAULTY;
       case LANGUAGE_HEALTHY -> HEALTHY;
       case LANGUAGE_SILENT -> SILENT;
-      case LANGUAGE_CHANGING -> CHANGING;
+      case LANGUAGE_CHANGING, STARTING_NOW, LANGUAGE_STARTING_NOW -> CHANGING;
       case LANGUAGE_HARSH -> HARSH;
       default -> this;
     };
@@ -131,6 +134,10 @@ public enum Mode {
         || this == DECLARING
         || this == HARSH_CHANGING
         || this == SITES;
+  }
+
+  boolean startsRulesNow() {
+    return this == STARTING_NOW || this == LANGUAGE_STARTING_NOW;
   }
 
   boolean losesJournals() {

@@ -8,6 +8,7 @@ import obligo.backtest.VirtualTime;
 import obligo.control.Proposal;
 import obligo.engine.rules.Plans;
 import obligo.language.Amendment;
+import obligo.language.ChangeDetails;
 import obligo.language.RuleFile;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
@@ -25,7 +26,11 @@ final class Operators {
    *
    * @param insistent whether it is tried until it is made. If not, the cluster is left to itself
    */
-  record Change(long atMs, RandomCase rules, boolean insistent) {}
+  record Change(long atMs, RandomCase rules, boolean insistent, boolean startsNow) {
+    Change(long atMs, RandomCase rules, boolean insistent) {
+      this(atMs, rules, insistent, false);
+    }
+  }
 
   private final VirtualTime time;
   private final VirtualCluster cluster;
@@ -75,6 +80,10 @@ final class Operators {
         .toList();
   }
 
+  private static boolean startsAllAtOnce(Rulebook.Version version) {
+    return version.starts().haveAllBegunBy(version.notice());
+  }
+
   private static String nameOf(RuleSet rules) {
     return rules.sources().getFirst().name();
   }
@@ -100,7 +109,8 @@ final class Operators {
       if (proposal == null || outcome instanceof Proposal.Stale) {
         Rulebook.Version base = decided().versions().getLast();
         var amendment = Amendment.of(base.ruleSet(), rules.sources(), rules.topology(), List.of());
-        proposal = Plans.propose(base, amendment);
+        proposal =
+            Plans.propose(base, amendment.with(ChangeDetails.asked(change.startsNow(), "", "")));
       }
       outcome = null;
       cluster.amend(
@@ -118,7 +128,8 @@ final class Operators {
         case Proposal.Enacted(int version, long start) ->
             own.size() == 1
                 && own.getFirst().number() == version
-                && own.getFirst().start() == start;
+                && own.getFirst().start() == start
+                && (!change.startsNow() || startsAllAtOnce(own.getFirst()));
         case Proposal.Stale _, Proposal.Failed _, Proposal.TooLate _ -> own.isEmpty();
       };
     }

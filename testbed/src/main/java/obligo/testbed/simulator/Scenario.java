@@ -16,9 +16,10 @@ record Scenario(Mode mode, RandomCase workload, Trouble trouble, List<Change> ch
         switch (chosen) {
           case LANGUAGE, LANGUAGE_HEALTHY, LANGUAGE_SILENT, LANGUAGE_HARSH ->
               RandomCase.ofWholeLanguage(seed, 0);
-          case LANGUAGE_CHANGING -> RandomCase.ofWholeLanguage(seed, 100);
+          case LANGUAGE_CHANGING, LANGUAGE_STARTING_NOW -> RandomCase.ofWholeLanguage(seed, 100);
           case SIEGE -> RandomCase.enduring(seed);
-          case SITES, CHANGING, CHANGING_HEALTHY, HARSH_CHANGING -> RandomCase.lengthy(seed);
+          case SITES, CHANGING, STARTING_NOW, CHANGING_HEALTHY, HARSH_CHANGING ->
+              RandomCase.lengthy(seed);
           case DECLARING -> RandomCase.lengthy(seed).withLateEvents();
           case RENDEZVOUS, RENDEZVOUS_HEALTHY, RENDEZVOUS_SILENT -> RandomCase.keyed(seed);
           case RELAYED -> RandomCase.withThinFlows(seed);
@@ -51,7 +52,10 @@ record Scenario(Mode mode, RandomCase workload, Trouble trouble, List<Change> ch
       rules = rules.revised(dice);
       changes.add(
           new Change(
-              atMs, mode == Mode.DECLARING ? rules.aboutLateEvents() : rules, dice.chance(0.7)));
+              atMs,
+              mode == Mode.DECLARING ? rules.aboutLateEvents() : rules,
+              dice.chance(0.7),
+              chosen.startsRulesNow() && dice.chance(0.7)));
       trouble = mode.isHealthy() ? trouble : trouble.strikingAt(atMs, dice);
     }
     return new Scenario(mode, workload, trouble, changes);

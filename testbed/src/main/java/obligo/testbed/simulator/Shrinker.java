@@ -80,7 +80,7 @@ final class Shrinker {
     List<Operators.Change> changes = new ArrayList<>(scenario.changes());
     Operators.Change old = changes.get(change);
     var fewer = old.rules().with(rules, List.of());
-    changes.set(change, new Operators.Change(old.atMs(), fewer, old.insistent()));
+    changes.set(change, new Operators.Change(old.atMs(), fewer, old.insistent(), old.startsNow()));
     return scenario.with(changes);
   }
 

@@ -25,7 +25,13 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
     int traceOverMs = (int) START_MS + epochs * EPOCH_MS;
     List<Fault> faults =
         switch (mode) {
-          case LANGUAGE, LANGUAGE_HEALTHY, LANGUAGE_SILENT, LANGUAGE_CHANGING, LANGUAGE_HARSH ->
+          case LANGUAGE,
+              LANGUAGE_HEALTHY,
+              LANGUAGE_SILENT,
+              LANGUAGE_CHANGING,
+              LANGUAGE_HARSH,
+              STARTING_NOW,
+              LANGUAGE_STARTING_NOW ->
               throw new IllegalArgumentException(mode + " has the trouble of another mode");
           case HEALTHY, HOSTILE, CRAMPED, CHANGING_HEALTHY, RENDEZVOUS_HEALTHY -> List.of();
           case SILENT, RENDEZVOUS_SILENT -> {

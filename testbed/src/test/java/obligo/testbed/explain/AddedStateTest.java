@@ -3,6 +3,7 @@ package obligo.testbed.explain;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -66,22 +67,38 @@ class AddedStateTest {
     assertThatKeyOneIsUnknownUntilItIsSet(Optional.of(settler.checkpoint(25)));
   }
 
+  /** A source that had not heard of the state has sealed the epoch of an event from epoch 55. */
+  @Test
+  void aLateEventMakesItUnknownThoughItsEpochIsSealed() {
+    List<Batch> batches = new ArrayList<>(BATCHES);
+    var late = new Batch.Marks(List.of(new Batch.Delay(10, 10)), 0, false);
+    batches.set(65, new Batch(65, 0, eventsOf(5), Batch.End.SEAL, 65, false, false, late));
+
+    assertThat(valuesOfKeyOne(batches, Optional.empty()))
+        .extracting(Match::epoch, Match::amount)
+        .endsWith(tuple(60L, StateReader.OFF), tuple(65L, StateReader.UNKNOWN));
+  }
+
   private static void assertThatKeyOneIsUnknownUntilItIsSet(Optional<byte[]> checkpoint) {
+    assertThat(valuesOfKeyOne(BATCHES, checkpoint))
+        .extracting(Match::epoch, Match::amount)
+        .containsExactly(tuple(30L, StateReader.UNKNOWN), tuple(60L, StateReader.OFF));
+  }
+
+  private static List<Match> valuesOfKeyOne(List<Batch> batches, Optional<byte[]> checkpoint) {
     var key = new Lookup.Test("id", Comparison.EQUAL, List.of("1"));
     JournalAnswer answer =
         new JournalQuery(
                 RULES,
                 0,
                 List.of(new Lookup(0, "busy", List.of(key), 30, 70)),
-                new ClosedJournal(BATCHES, 0, checkpoint),
+                new ClosedJournal(batches, 0, checkpoint),
                 EpochOffset.NONE,
                 InquiredStates.opener(7, Map.of("busy", START)),
                 () -> true)
             .ask(new JournalAnswer.Span(30, 70));
 
-    assertThat(answer.matches())
-        .extracting(Match::epoch, Match::amount)
-        .containsExactly(tuple(30L, StateReader.UNKNOWN), tuple(60L, StateReader.OFF));
+    return answer.matches();
   }
 
   private static List<Event> eventsOf(long epoch) {

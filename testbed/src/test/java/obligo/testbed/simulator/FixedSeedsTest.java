@@ -18,6 +18,7 @@ class FixedSeedsTest {
         "FAULTY",
         "SIEGE",
         "CHANGING",
+        "STARTING_NOW",
         "DECLARING",
         "GROUPS",
         "SKEWED",

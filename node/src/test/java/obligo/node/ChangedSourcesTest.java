@@ -1,0 +1,107 @@
+package obligo.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import obligo.formats.Json;
+import obligo.node.deployment.AppliedRules;
+import obligo.sources.SourceStatus;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class ChangedSourcesTest {
+  private static final String SOURCE =
+      "{'from': 'http', 'at': 'a', 'time': '/ts', 'id': ['/id'], 'lateness': '0s', 'retry': '200ms', 'writers': ['w']}";
+  private static final String RESTATING = SOURCE.replace("'/ts'", "'/at', 'states': 'reset'");
+  private static final String WITH_A_STATE =
+      LocalServers.RULES + "state open(id) from ask to reply";
+  private static final List<String> LOG = List.of("log-0", "log-1", "log-2");
+
+  @TempDir Path folder;
+
+  @Test
+  void aChangeLeavesAGapAndNoLeaderEverGoesBackToTheOldSettings() throws IOException {
+    try (var cluster = LocalServers.withSources(folder, SOURCE).startAll()) {
+      Await.until("a saves", () -> ask(cluster, "ts", 1).statusCode() == 200);
+      Instant open = Instant.now();
+
+      assertThat(apply(cluster, 1, LocalServers.RULES, RESTATING).body())
+          .contains("\"members\":[\"states\",\"time\"],\"gap\":true");
+      Await.until("a has gone over", () -> isAt(cluster, 2));
+      assertThat(ask(cluster, "ts", 2).statusCode()).isEqualTo(400);
+      assertThat(ask(cluster, "at", 1).body()).contains("\"repeated\":1");
+      Await.until(
+          "the open epochs are a gap",
+          () -> ask(cluster, "at", 1).statusCode() == 200 && hasLost(cluster, open));
+      assertThat(apply(cluster, 2, WITH_A_STATE, RESTATING).body())
+          .contains("the source of a restates");
+
+      Path copy = Path.of(cluster.deployment().process("a").data(), AppliedRules.FILE);
+      Await.until("a keeps a copy", () -> Files.exists(copy));
+      cluster.stopAtOnce(LOG);
+      cluster.stop("a");
+      start(cluster);
+      Await.until("a saves without the log", () -> ask(cluster, "at", 3).statusCode() == 200);
+
+      cluster.stop("a");
+      Files.delete(copy);
+      start(cluster);
+      Await.until("a waits", () -> ask(cluster, "ts", 4).body().contains("has yet to hear how"));
+      assertThat(ask(cluster, "at", 4).statusCode()).isEqualTo(503);
+
+      LOG.forEach(cluster::start);
+      Await.until("a has heard", () -> ask(cluster, "at", 4).body().contains("\"saved\":1"));
+    }
+  }
+
+  private static void start(LocalServers cluster) {
+    cluster.start("a");
+    Await.until("a leads", () -> cluster.get("a", "/v1/nodes/a/position").statusCode() == 200);
+  }
+
+  private static boolean isAt(LocalServers cluster, int version) {
+    SourceStatus source = cluster.status("a").nodes().getFirst().source();
+    return source != null && source.settingsVersion() == version;
+  }
+
+  private static boolean hasLost(LocalServers cluster, Instant time) {
+    SourceStatus source = cluster.status("a").nodes().getFirst().source();
+    return source != null
+        && source.lost().stream().anyMatch(it -> it.untilMs() >= time.toEpochMilli());
+  }
+
+  private static HttpResponse<String> apply(
+      LocalServers cluster, int base, String rules, String source) {
+    String body =
+        Json.write(
+            out -> {
+              out.writeStartObject().writeNumberProperty("base", base);
+              out.writeName("topology").writeRawValue("{\"nodes\": [\"a\", \"b\", \"c\"]}");
+              out.writeStringProperty(
+                  "sources", "{\"sources\": [" + source.replace('\'', '"') + "]}");
+              out.writeArrayPropertyStart("files").writeStartObject();
+              out.writeStringProperty("name", "rules.obl").writeStringProperty("text", rules);
+              out.writeEndObject().writeEndArray().writeEndObject();
+            });
+    return post(cluster, "/v1/rules", body);
+  }
+
+  private static HttpResponse<String> ask(LocalServers cluster, String timeMember, int id) {
+    String record =
+        "{'type': 'ask', 'id': %d, '%s': '%s'}".formatted(id, timeMember, Instant.now());
+    return post(cluster, "/v1/nodes/a/events?writer=w", record.replace('\'', '"'));
+  }
+
+  private static HttpResponse<String> post(LocalServers cluster, String path, String body) {
+    return cluster.send(
+        cluster.request("a", path, cluster.token).POST(BodyPublishers.ofString(body)));
+  }
+}

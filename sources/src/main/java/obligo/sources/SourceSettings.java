@@ -1,0 +1,57 @@
+package obligo.sources;
+
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.formats.Json;
+
+/**
+ * One node's source, as one version of the rules left it.
+ *
+ * @param written its member of {@code sources.json}
+ * @param version the number of that version, or 1 if it is as the cluster's own file says
+ * @param versionId tells that version from one of the same number which has been undone
+ * @param lastGapId the id of the last version whose change left a gap here, or 0
+ * @param addedAtMs when the node was added, or 0 if the cluster began with it
+ */
+public record SourceSettings(
+    Source source, Json written, int version, long versionId, long lastGapId, long addedAtMs) {
+  /**
+   * What a node's journal says of the settings that it was last written by. So a leader that has
+   * not heard of them waits, and the first that has leaves the gap.
+   *
+   * <pre>
+   * note = version lastGapId history
+   * </pre>
+   *
+   * @param history differs after anything that can undo a version
+   */
+  public record Note(int version, long lastGapId, long history) {
+    /** It is never saved. */
+    public static final Note FIRST = new Note(1, 0, 0);
+
+    static final int TAG = 12;
+
+    void write(ByteWriter out) {
+      out.writeVarint(version);
+      out.writeLong(lastGapId);
+      out.writeLong(history);
+    }
+
+    static Note read(ByteReader in) {
+      return new Note(in.readInt(), in.readLong(), in.readLong());
+    }
+  }
+
+  public Note noteIn(long history) {
+    return version == 1 ? Note.FIRST : new Note(version, lastGapId, history);
+  }
+
+  public boolean isAdded() {
+    return addedAtMs > 0;
+  }
+
+  /** An added node begins as a cluster would that was made when it was added. */
+  public long firstEpoch(long ofTheCluster) {
+    return Math.max(ofTheCluster, source.times().epochAt(addedAtMs));
+  }
+}
