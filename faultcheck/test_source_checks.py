@@ -30,6 +30,11 @@ class SourceChecksTest(Spoiling):
         self.post(saved=7)
         self.assert_caught("answers-as-documented")
 
+    def test_a_bad_record_that_the_answer_does_not_count(self) -> None:
+        self.post()
+        self.streams["posts-r0"][0]["bad"] = 1
+        self.assert_caught("answers-as-documented")
+
     def test_with_no_close_a_verdict_is_owed_only_if_it_was_due_by_the_end(self):
         due_at = self.owed[tuple(self.met[part] for part in ("rule", "node", "epoch", "index"))].due_at
         self.lines.remove(self.met)

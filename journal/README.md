@@ -24,6 +24,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Exact writers in Python](python-exact-writers.md)
 - [Simulating sources](simulating-sources.md)
 - [The identity of a record](record-identity.md)
+- [From records to events](mapping-records.md)
 - [Kafka, in and out](kafka.md)
 - [Bookmarks: a topic's offsets in the verdict log](bookmarks.md)
 - [Attacking the Kafka connector](attacking-the-kafka-connector.md)

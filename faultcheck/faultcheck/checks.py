@@ -94,11 +94,13 @@ def check_posts(record, node, violations):
         counts = json.loads(post["reply"]) if post["status"] == 200 else None
         is_resent = post.get("key") and post["key"] in keys
         keys.add(post.get("key"))
-        if is_resent and counts and (counts["saved"], counts["late"], counts["repeated"]) == (0, 0, post["records"]):
+        if is_resent and counts and (counts["saved"], counts["late"], counts["repeated"]) == (0, 0, post["records"] + post.get("bad", 0)):
             continue
         if counts and counts["late"]:
             violations.add("no-seal-is-a-guess", f"{node}: {post}")
         elif post["status"] not in TRY_AGAIN and not (counts and counts["saved"] + counts["repeated"] == post["records"] - 1):
+            violations.add("answers-as-documented", f"{node}: {post}")
+        elif counts and counts.get("bad", {}).get("count", 0) != post.get("bad", 0):
             violations.add("answers-as-documented", f"{node}: {post}")
 
 

@@ -10,7 +10,7 @@ from .faults import OUTAGE_S, Nemesis, each
 from .ledger import encode
 from .network import SUBNET
 from .prober import POISON
-from .sources import WRITERS, SourceDriver, Writer, as_record
+from .sources import WRITERS, SourceDriver, Writer
 from .subscriber import CommandSubscriber
 
 HOME = Path(__file__).resolve().parents[1] / "broker"
@@ -87,7 +87,7 @@ class Producer(Writer):
 
     def _deliver(self, records):
         if self._random.random() < 0.05:
-            self._transact([as_record(POISON, self.stated), *records], "?abort")
+            self._transact([self._source.record_of([POISON], self.stated), *records], "?abort")
         self._transact(records)
         return True
 

@@ -31,7 +31,7 @@ from .record import Record, Recorder
 from .restores import RESTORES, Restorer
 from .rules import Business
 from .sites import SITE_FAULTS, SiteNemesis
-from .sources import SourceDriver, present_epoch, source_settings
+from .sources import SourceDriver, all_settings, present_epoch
 from .starvation import STARVATIONS, Starver
 from .suite import SUITES, run_suite
 from .workload import EPOCH_S, topology
@@ -74,6 +74,7 @@ def parse_options():
     option("--bursts", type=int, default=0, metavar="PAYMENTS", help="add this many at once, about every 5 s, at nodes marked busy")
     option("--sources", choices=["http", "keyed", "exact", "kafka"], help="post plain JSON records in place of batches. kafka: settlement nodes read topics. "
            "keyed: their records have no ids, and one writer of a region posts seldom. exact: writers number their posts, and state `until`")
+    option("--mapped", action="store_true", help="with --sources: records hold several events, name no zone, and come packed. Some are bad, and leave gaps")
     option("--first-epoch", type=int, default=0)
     option("--days-old", type=int, default=0, help="the ledgers first seal so many days of empty epochs. The global rules are left out")
     option("--sites", type=int, default=1, help="each has a partition of the log")
@@ -123,6 +124,8 @@ def parse_options():
     if options.sources and (options.scenario not in (*SCENARIOS, *KAFKA_FAULTS) or options.scenario in ("closing", "overload") or options.step
                             or options.orders or options.halts or options.explain):
         parser.error("--sources goes only with faults of processes, links and replicated disks, and not with --orders, --halts or --explain")
+    if options.mapped and not options.sources:
+        parser.error("--mapped needs --sources")
     if options.days_old and (options.sources or options.scenario in (*ATTACKS, *GROWTH) or ONLY_WITH.get(options.scenario) == "local"):
         parser.error("--days-old goes with no sources, attacks, added nodes or lost local journals")
     age = round(options.days_old * 24 * 3600 / EPOCH_S)
@@ -136,7 +139,7 @@ def parse_options():
     else:
         options.business = Business(topology(options.nodes)["groups"], options.logins, options.orders, options.bursts, options.first_epoch,
                                     options.counts, options.accounts, options.visits, options.random_rules, options.seed, options.loans,
-                                    options.money, kinds_of_source(options), options.scenario in GROWTH, age)
+                                    options.money, kinds_of_source(options), options.scenario in GROWTH, age, options.mapped)
     return options
 
 
@@ -152,7 +155,7 @@ def kinds_of_source(options):
 
 
 def source_files(business):
-    settings = {"sources": [source_settings(node, kind) for node, kind in business.sources.items()]}
+    settings = {"sources": all_settings(business)}
     if not business.topics:
         return {"sources.json": json.dumps(settings)} if business.sources else {}
     sink = {"to": "kafka", "topic": kafka.SINK, "properties": "kafka.properties"}

@@ -50,10 +50,12 @@ def without_lost(batches, gap):
 
 class Oracle:
     def __init__(self, business, record):
-        groups, self._is_open_ended = business.groups, bool(business.sources)  # Sources leave no gaps, and never close.
+        groups, self._is_open_ended = business.groups, bool(business.sources)  # Sources never close.
         sent = {node: record.batches(node) for node in (stream.partition("-")[2] for stream in record.streams("batches-"))}
         batches = {node: [entry["batch"] for entry in entries] for node, entries in sent.items()}
         self._trace = Trace(groups, batches, business.first_epoch, state_starts(record))
+        # Bad records leave gaps. An instance that they leave undecided is owed that once every node has ended its windows.
+        self._gaps_decide_through = min(last_epoch_of(each[-1]) for each in batches.values()) if business.is_mapped else None
         self._as_sent = View(self._trace, {node: [entry["at"] for entry in entries] for node, entries in sent.items()})
         self._as_due = View(self._trace, {node: [entry["due"] for entry in entries] for node, entries in sent.items()})
         self._by_epoch = EpochView(self._trace)
@@ -87,6 +89,8 @@ class Oracle:
         verdict, provable_at = self._as_sent.judge(rule, instance, trigger)
         due_at = self._as_due.judge(rule, instance, trigger)[1]
         allowed = (None,) if self._is_open_ended and verdict == "undecided" else (verdict,)
+        if allowed == (None,) and self._gaps_decide_through and rule.has_deadline():
+            allowed = ("undecided",) if instance.epoch + rule.formula.reach() <= self._gaps_decide_through else (None, "undecided")
         if end < inf and not rule.has_deadline() and not self._by_epoch.decided_before(end, rule, instance, trigger):
             allowed += ("undecided",)
         if any(abandoned.rule == rule.name and end <= abandoned.start for abandoned in self._abandonments):

@@ -109,6 +109,7 @@ class Business:
     sources: dict = field(default_factory=dict)  # node -> "exact", "named", "keyed" (the same with no ids), "any", "seldom" (the same with a seldom writer) or one of TOPIC_KINDS
     grows: bool = False
     age: int = 0  # the empty epochs before the first. Rules of every epoch would have too many instances in them
+    is_mapped: bool = False  # whether the sources' records need `events`
 
     @property
     def nodes(self):

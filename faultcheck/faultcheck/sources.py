@@ -3,6 +3,7 @@
 What the node must make of the records is recorded as its batches, each at the first moment at which it may be sealed.
 So all the checks of a ledger's node apply, and a seal that comes sooner is a guess.
 """
+import gzip
 import itertools
 import json
 import random
@@ -13,11 +14,12 @@ from datetime import datetime, timedelta, timezone
 from typing import Optional
 from urllib.parse import urlencode
 
+from . import mapped
 from .amender import Amender
 from .delay_checks import GRACE_S
 from .driver import Driver
 from .ledger import TRY_AGAIN, encode
-from .rules import TOPIC_KINDS
+from .rules import TOPIC_KINDS, Business
 from .trace import position_after
 from .web import Caller
 
@@ -55,8 +57,13 @@ class SourceAmender(Amender):
     """Each change also starts its rules at once, says who made it, and alters every source in a way that may cost no verdict."""
 
     def _post(self, version, addition="", caller=None, **fields):
-        sources = [{**source_settings(node, kind), "max_ahead": f"{60 + version}s"} for node, kind in self._deployment.business.sources.items()]
+        sources = [{**source, "max_ahead": f"{60 + version}s"} for source in all_settings(self._deployment.business)]
         return super()._post(version, addition, caller, **fields, sources=json.dumps({"sources": sources}), start="now", by="the fault check", why=f"<{version}>")
+
+
+def all_settings(business: Business) -> list[dict]:
+    plain = [source_settings(node, kind) for node, kind in business.sources.items()]
+    return [mapped.settings(source, business.text(1)) for source in plain] if business.is_mapped else plain
 
 
 def as_time(time_us: int) -> str:
@@ -78,9 +85,9 @@ class Writer(threading.Thread):
         self.stated = self.acknowledged = 0  # the greatest time that it has sent, and that is saved
         self._posts = 0
 
-    def owe(self, send_at, time_us, event):
+    def owe(self, send_at, time_us, record):
         with self._lock:
-            self._waiting.append((send_at, time_us, as_record(event, time_us)))
+            self._waiting.append((send_at, time_us, record))
 
     def run(self):
         while not self._source.closed:
@@ -88,7 +95,7 @@ class Writer(threading.Thread):
             if not self._source.silent and self._source.drawn_us > self.stated:
                 records, self.stated = self._take(self._source.drawn_us)
                 self._source.note_what_may_be_sealed()
-                if not self._deliver([*records, as_record({"type": "tick"}, self.stated)]):
+                if not self._deliver([*records, self._source.tick(self.stated)]):
                     return
                 self.acknowledged = self.stated
                 self._source.note_what_is_owed()
@@ -108,11 +115,14 @@ class Writer(threading.Thread):
         return self._send(records, f"w{self._number}-{self._posts}" if self._source.kind == "keyed" else None)
 
     def _send(self, records: list, key: Optional[str], query: str = "") -> bool:
+        is_mapped = self._deployment.business.is_mapped
+        body, counts = (gzip.compress(encode(records)), mapped.counts(records)) if is_mapped else (encode(records), {"records": len(records)})
+        headers = {**({"Idempotency-Key": key} if key and not query else {}), **({"Content-Encoding": "gzip"} if is_mapped else {})}
         while not self._source.closed:
             node, began = self._source.node, self._recorder.now()
             reply = self._caller.call(self._target, f"/v1/nodes/{node}/events?writer=w{self._number}{query}",
-                                      self._deployment.tokens[f"ledger:{node}"], encode(records), TIMEOUT_S, {"Idempotency-Key": key} if key and not query else None)
-            self._recorder.write(f"posts-{node}", kind="send", began=began, writer=self._number, process=self._target, records=len(records),
+                                      self._deployment.tokens[f"ledger:{node}"], body, TIMEOUT_S, headers)
+            self._recorder.write(f"posts-{node}", kind="send", began=began, writer=self._number, process=self._target, **counts,
                                  stated=self.stated, key=key, status=reply.status, reply=reply.text)
             if reply.status not in TRY_AGAIN:
                 return reply.status == 200
@@ -143,6 +153,7 @@ class Source(threading.Thread):
         self.kind, self._random = deployment.business.sources[node], random.Random(f"{deployment.business.rule_seed} {node}")
         self._caller, self._target, self._lock = Caller(deployment), deployment.seats[node][0], threading.Lock()
         self._writers = [writer_type(self, number, deployment, recorder) for number in range(WRITERS)]
+        self._types = list(mapped.fields_by_type(deployment.business.text(1)))
         self.silent = self.closed = False
         self._unix_origin, self.drawn_us = time.time() - recorder.now(), 0
         self._sealed = self._owed = deployment.business.first_epoch
@@ -156,19 +167,33 @@ class Source(threading.Thread):
         for thread in [*self._writers, threading.Thread(target=self._watch, daemon=True)]:
             thread.start()
         for number in itertools.count():
-            batch = self._workload.batch(self.node, number)
+            batch = self._batch(number)
             time.sleep(max(0, (batch["epoch"] + 1) * EPOCH_US / 1e6 - time.time()))
             if not all(writer.is_alive() for writer in self._writers):
                 return
             self._deal(batch)
 
+    def _batch(self, number: int) -> dict:
+        batch = self._workload.batch(self.node, number)
+        return mapped.with_gaps(batch) if self._deployment.business.is_mapped else batch
+
+    def record_of(self, events: list, time_us: int) -> dict:
+        return mapped.as_record(events, time_us) if self._deployment.business.is_mapped else as_record(events[0], time_us)
+
+    def tick(self, time_us: int) -> dict:
+        return mapped.as_record([], time_us, "tick") if self._deployment.business.is_mapped else as_record({"type": "tick"}, time_us)
+
     def _deal(self, batch):
         """Some are held back for most of the lateness, and some are repeated. A topic has no ids, so only its offsets keep out repeats."""
         r = self._random
-        for index, event in enumerate(batch["events"]):
-            time_us = batch["epoch"] * EPOCH_US + index * EPOCH_US // len(batch["events"])
+        runs = mapped.runs(batch["events"], self._types) if self._deployment.business.is_mapped else [[event] for event in batch["events"]]
+        if batch["end"] == "gap":
+            time_us = batch["epoch"] * EPOCH_US + r.randrange(EPOCH_US)
+            r.choice(self._writers).owe(time_us, time_us, mapped.bad_record(time_us))
+        for index, run in enumerate(runs):
+            time_us = batch["epoch"] * EPOCH_US + index * EPOCH_US // len(runs)
             for _ in range(2 if self.kind not in (*TOPIC_KINDS, "keyed", "exact") and r.random() < 0.02 else 1):
-                r.choice(self._writers).owe(time_us + (r.randrange(HELD_US) if r.random() < 0.1 else 0), time_us, event)
+                r.choice(self._writers).owe(time_us + (r.randrange(HELD_US) if r.random() < 0.1 else 0), time_us, self.record_of(run, time_us))
         self.drawn_us = (batch["epoch"] + 1) * EPOCH_US
 
     def note_what_may_be_sealed(self):
@@ -176,7 +201,7 @@ class Source(threading.Thread):
         with self._lock:
             passed = min(writer.stated for writer in self._writers) - {"exact": 0, "any": HELD_US, "seldom": HELD_US, "cut": HELD_US}.get(self.kind, LATENESS_US)
             while self._sealable < passed // EPOCH_US:
-                self._record(self._workload.batch(self.node, self._sealable - self._workload.first_epoch))
+                self._record(self._batch(self._sealable - self._workload.first_epoch))
                 self._sealable += 1
 
     def _record(self, batch, **at):

@@ -1273,9 +1273,14 @@ components:
       required: [saved, late, repeated, passed_over]
       properties:
         saved: {type: integer, format: int64}
-        late: {type: integer, format: int64, description: "Those of the saved events whose own epochs had been sealed, so that they went to a later one."}
+        late: {type: integer, format: int64, description: "Those of the saved events, and of the bad records, whose own epochs had been sealed, so that they went to a later one."}
         repeated: {type: integer, format: int64}
         passed_over: {type: integer, format: int64, description: "Records of types that are not declared, or that no entry of the source's events fits."}
+        bad:
+          type: object
+          description: The records that have left gaps, at a source whose `bad` is `gap`. It is missing if there are none.
+          required: [count, last]
+          properties: {count: {type: integer, format: int64}, last: {type: string, description: "Where the last one was, and what was wrong with it."}}
 
     TopicPosition:
       type: object
@@ -1324,7 +1329,7 @@ components:
             properties:
               from_ms: {type: integer, format: int64}
               until_ms: {type: integer, format: int64}
-        assumes: {type: array, items: {enum: [LATENESS, ANY_WRITERS, KAFKA, PAUSES, IDLE_CUT, ARRIVAL]}, description: The assumptions that its seals rest on. Exact writers need none.}
+        assumes: {type: array, items: {enum: [LATENESS, ANY_WRITERS, FORGETTING, KAFKA, PAUSES, IDLE_CUT, ARRIVAL]}, description: The assumptions that its seals rest on. Exact writers need none.}
         settings_version: {type: integer, description: The version of the rules that gave it its settings.}
         has_old_ids: {type: boolean, description: "Whether it still knows ids from before format level 8. Until those expire, no field can be declared."}
         last_passed_over: {type: object, additionalProperties: {type: integer, format: int64}, description: "By the hash of an undeclared type, the last epoch in which it was passed over."}

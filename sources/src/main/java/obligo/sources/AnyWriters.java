@@ -19,13 +19,26 @@ final class AnyWriters extends GuessedWriters {
 
   @Override
   Stream<Watermark> watermarks(long takenUntilMs, long nowMs) {
+    long clockMs = state.writersTimeMs(Math.min(takenUntilMs, nowMs));
     if (whyHeld().isEmpty()) {
       steady.advanceTo(state.writersTimeMs(nowMs));
+      forgetTheSilent(clockMs);
     }
-    long clockMs = state.writersTimeMs(Math.min(takenUntilMs, nowMs));
     return Stream.concat(
         Stream.of(Watermark.at(state.frontiers.reachedByAll(clockMs) - latenessMs())),
         steady.watermarks(clockMs, state.lostUntilMs, latenessMs()));
+  }
+
+  /** All that one may have had to send until now ends as a gap. */
+  private void forgetTheSilent(long clockMs) {
+    steady
+        .silentFor(state.source.timing().forgetAfterMs(), clockMs, state.lostUntilMs)
+        .forEach(
+            (writer, reachedMs) -> {
+              state.doubts.addGap(reachedMs - latenessMs(), clockMs);
+              steady.left(writer);
+              holes.forget(writer);
+            });
   }
 
   @Override
@@ -90,10 +103,15 @@ final class AnyWriters extends GuessedWriters {
   }
 
   private Optional<String> aboutSilent(List<String> silent) {
+    long forgetAfterMs = state.source.timing().forgetAfterMs();
     if (!silent.isEmpty() && steady.awaitsAPost(state.lostUntilMs)) {
       return Optional.of(
           "no writer has posted since its data was restored or lost, though these did so steadily before: %s. Give them its present addresses, or give them up with ?gap=true"
               .formatted(String.join(", ", silent)));
+    } else if (!silent.isEmpty() && forgetAfterMs < Long.MAX_VALUE) {
+      return Optional.of(
+          "these writers were posting steadily, and may be cut off: %s. Each is given up after a silence of %s, which then ends as a gap"
+              .formatted(String.join(", ", silent), Durations.text(forgetAfterMs)));
     }
     return Optional.of(
             "these writers were posting steadily, and may be cut off: %s. After a silence of %s its epochs end as gaps, until each is back or is given up with ./obligo skip and --as gap"

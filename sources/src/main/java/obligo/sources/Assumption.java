@@ -19,6 +19,10 @@ public enum Assumption {
       "\"writers\": \"any\"",
       "no writer is cut off before the node knows it, and the nodes' clocks are right at first",
       Source::isByClock),
+  FORGETTING(
+      "\"forget_after\"",
+      "a writer that is silent for that long has stopped, and is not cut off",
+      source -> source.timing().forgetAfterMs() < Long.MAX_VALUE),
   KAFKA(
       "\"from\": \"kafka\"",
       "producers drop nothing in an outage within \"max_outage\", and Kafka loses nothing before it is read",

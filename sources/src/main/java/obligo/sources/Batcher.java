@@ -261,7 +261,7 @@ public final class Batcher {
       if (isSaved.test(record)
           || record.idsOfOriginals().stream().anyMatch(freshIds::containsKey)
           || (expired != null && expired.hasAnOriginalOf(record))) {
-        repeated++;
+        repeated += record.flaw() == null ? 1 : 0;
         if (expired != null && record.id() != null && needsRenewal(record.id(), stampMs)) {
           renewed.put(record.id(), record.earlierIds().members());
         }
@@ -275,7 +275,7 @@ public final class Batcher {
       }
       if (record.matters()) {
         onFresh.accept(record);
-      } else {
+      } else if (record.flaw() == null) {
         passedOver++;
       }
       long epoch = times.epochAt(record.timeMs());
@@ -294,12 +294,20 @@ public final class Batcher {
     long late = 0;
     if (!unplaced.isEmpty()) {
       parts.add(inFirstEpochWithRoom(unplaced, writer, parts));
-      late = isByArrival ? 0 : parts.getLast().usage().events();
+      late =
+          isByArrival
+              ? 0
+              : parts.getLast().usage().events()
+                  + unplaced.stream().filter(it -> it.flaw() != null).count();
     }
     long saved = parts.stream().mapToLong(part -> part.usage().events()).sum();
     ifRestated.forEach(
         (epoch, content) -> parts.add(partIfRestated(epoch, content, writer, parts)));
-    return take(parts, stampMs, freshIds, new RecordCounts(saved, late, repeated, passedOver));
+    return take(
+        parts,
+        stampMs,
+        freshIds,
+        new RecordCounts(saved, late, repeated, passedOver, RecordCounts.Bad.among(records)));
   }
 
   private void addTo(SortedMap<Long, Content> contents, SourceRecord record, int writer) {

@@ -63,6 +63,8 @@ record EpochPart(long epoch, Usage usage, byte[] content) {
       Event event = record.event();
       if (event != null) {
         events.add(new Timed(record.timeNs() - startNs, writer, event));
+      } else if (record.flaw() != null) {
+        isGap = true;
       } else if (!record.restates()) {
         passedOver.add(record.type().hashCode());
       }

@@ -190,7 +190,10 @@ public final class LiveSource {
             ? batcher.placeRepeats(post, stampMs())
             : place(post, nowMs);
     onPlaced.run();
-    state.counts = state.counts.plus(placed.counts());
+    state.count(placed.counts());
+    if (placed.counts().bad() != null && !isOfATopic()) {
+      doubtWhatHasNoTime(post, nowMs);
+    }
     boolean skips = post.declaresGap && post.numbered == null;
     if (skips) {
       skip(post);
@@ -198,6 +201,24 @@ public final class LiveSource {
     writers.took(post, placed, nowMs);
     report.noteLead(post.writer, Math.max(post.newestMs(), post.untilMs) - nowMs, nowMs);
     return state.entryOf(placed, skips ? state.source.timing().writers() : List.of(post.writer));
+  }
+
+  /**
+   * A bad record with no time may have had any that its writer could still send. An exact writer
+   * has promised nothing of how far ahead it is.
+   */
+  private void doubtWhatHasNoTime(Post post, long nowMs) {
+    if (post.records.stream().noneMatch(SourceRecord::isBadAndUntimed)) {
+      return;
+    }
+    if (state.source.isExact()) {
+      state.doubts.addGap(
+          Timestamps.toMs(positionOf(post.writer).untilNs()),
+          nowMs + state.source.timing().maxAheadMs());
+    } else {
+      state.doubts.addGap(
+          0, Math.max(nowMs, post.newestMs()) + SourceReport.MOST_LEAD_OF_A_CLOCK_MS);
+    }
   }
 
   private Batcher.Placed place(Post post, long nowMs) {
@@ -275,7 +296,7 @@ public final class LiveSource {
   /** For {@link StrandedEvents}, which count as saved already, and were no writer's delay. */
   Batcher.Placed takeAgain(List<SourceRecord> records, int rank, long nowMs) {
     Batcher.Placed placed = batcher.place(records, rank, stampMs(), _ -> {});
-    state.counts = state.counts.plus(new RecordCounts(0, placed.counts().late(), 0, 0));
+    state.count(new RecordCounts(0, placed.counts().late(), 0, 0));
     state.lastLateMs = nowMs;
     return state.entryOf(placed, List.of());
   }

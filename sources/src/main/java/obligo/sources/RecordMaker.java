@@ -206,9 +206,16 @@ public final class RecordMaker {
       throw flaw;
     }
     String why = where + flaw.getMessage();
+    long timeNs = timeOrNone(time, nowMs);
+    // Its time has its gap once. Sent again after that has ended, it would else pass for late.
+    SourceRecord.Id id =
+        shape().id() == null || timeNs == SourceRecord.NO_TIME
+            ? null
+            : SourceRecord.Id.of(hasher.hashStream().putLong(timeNs).putLong(-1).get());
     return SourceRecord.bad(
         why.length() > MOST_CHARS_OF_A_FLAW ? why.substring(0, MOST_CHARS_OF_A_FLAW) + "..." : why,
-        timeOrNone(time, nowMs),
+        timeNs,
+        id,
         Math.max(SourceRecord.NO_NODE, node == null ? SourceRecord.NO_NODE : memberCalled(node)));
   }
 

@@ -109,6 +109,8 @@ public record Source(
    * @param repeatsWithinMs how long an id is remembered
    * @param maxAheadMs how far a record's time may be ahead of the node's clock
    * @param lostUntilMs epochs that begin before this time, and are still open, end as gaps
+   * @param forgetAfterMs a writer of "any" that is silent for longer is given up. {@code
+   *     Long.MAX_VALUE} if none is
    */
   public record Timing(
       List<String> writers,
@@ -117,7 +119,8 @@ public record Source(
       long retryMs,
       long repeatsWithinMs,
       long maxAheadMs,
-      long lostUntilMs) {
+      long lostUntilMs,
+      long forgetAfterMs) {
     /** How far beyond its lateness a failover, the hold after it and the backlog may set a node. */
     public long recoveryMs() {
       return 2 * retryMs + 10_000;

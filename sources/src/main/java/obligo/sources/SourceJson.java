@@ -34,8 +34,9 @@ record SourceJson(Json source, RuleSet rules) {
           "repeats_within",
           "max_ahead",
           "states",
+          "bad",
           "lost_until");
-  private static final List<String> OF_HTTP = List.of("writers", "exact", "retry");
+  private static final List<String> OF_HTTP = List.of("writers", "exact", "retry", "forget_after");
   private static final List<String> OF_GUESSES =
       List.of("lateness", "max_lateness", "retry", "repeats_within", "id");
   private static final List<String> OF_KAFKA =
@@ -73,7 +74,7 @@ record SourceJson(Json source, RuleSet rules) {
         Sources.timesOf(rules),
         states.equals(Optional.of("off")),
         isExact(),
-        false,
+        badIsGap(),
         isKafka() ? kafka(nodes.size()) : null);
   }
 
@@ -83,6 +84,14 @@ record SourceJson(Json source, RuleSet rules) {
 
   private boolean isExact() {
     return source.find("exact").map(Json::bool).orElse(false);
+  }
+
+  private boolean badIsGap() {
+    String bad = source.find("bad").map(Json::text).orElse("refuse");
+    if (!bad.equals("refuse") && !bad.equals("gap")) {
+      throw source.get("bad").bad("must be \"refuse\" or \"gap\"");
+    }
+    return bad.equals("gap");
   }
 
   private void checkExact(Source.Shape shape) {
@@ -241,7 +250,24 @@ record SourceJson(Json source, RuleSet rules) {
         // A topic's ids expire by its slowest partition, which a record may be ahead of.
         repeatsWithin + (isKafka() ? TopicSource.MOST_LEAD_MS : 0),
         duration("max_ahead", MINUTE_MS),
-        source.find("lost_until").map(SourceJson::timeMs).orElse(0L));
+        source.find("lost_until").map(SourceJson::timeMs).orElse(0L),
+        forgetAfterMs(shape, retry));
+  }
+
+  private long forgetAfterMs(Source.Shape shape, long retryMs) {
+    if (shape.time() == null || !writers().isEmpty()) {
+      refuse("forget_after", "is only for \"writers\": \"any\", whose records have times");
+    }
+    long ms = duration("forget_after", Long.MAX_VALUE);
+    long leastMs = Math.max(retryMs, SteadyWriters.LONGEST_PAUSE_MS);
+    if (ms <= leastMs) {
+      throw source
+          .get("forget_after")
+          .bad(
+              "must be over %s, for which a writer may be silent between two tries"
+                  .formatted(Durations.text(leastMs)));
+    }
+    return ms;
   }
 
   private List<String> writers() {

@@ -69,9 +69,8 @@ public record SourceRecord(
   }
 
   /** A bad record, whose time and node may not be known. */
-  static SourceRecord bad(String flaw, long timeNs, int node) {
-    return new SourceRecord(
-        timeNs, "", null, null, EarlierIds.NONE, false, false, node, false, flaw);
+  static SourceRecord bad(String flaw, long timeNs, @Nullable Id id, int node) {
+    return new SourceRecord(timeNs, "", null, id, EarlierIds.NONE, false, false, node, false, flaw);
   }
 
   /** One that is passed over, whatever is declared later. */

@@ -22,7 +22,8 @@ import obligo.formats.ByteWriter;
  * unwatched = 0 until (0 0 statesFrom)?      see {@link FirstWatch}
  * item     = see {@link SavedMap}, of {@link ExactWriters}, {@link Doubts} or locked-out writers.
  *            From version 10 also of {@link Holes}, the {@link TokenWatch} or the {@link WritersClock},
- *            and from version 11 of the {@link ForgottenTime} or the {@link SourceSettings.Note}
+ *            and from version 11 of the {@link ForgottenTime}, the {@link SourceSettings.Note} or
+ *            {@link RecordCounts.Bad}
  * lost     = from until                      no such time is as small as a tag
  * </pre>
  */
@@ -64,6 +65,10 @@ final class SourceState {
   final TokenWatch tokens = new TokenWatch();
   final ForgottenTime forgotten = new ForgottenTime();
 
+  /** It has one value at most: that of {@link #counts}. */
+  private final SavedMap<RecordCounts.Bad> bad =
+      new SavedMap<>(RecordCounts.Bad.TAG, RecordCounts.Bad::write, RecordCounts.Bad::read);
+
   private final List<SavedMap<?>> maps;
 
   RecordCounts counts = RecordCounts.NONE;
@@ -100,7 +105,8 @@ final class SourceState {
             tokens.byWriter,
             writersClock.anchors,
             forgotten.saved,
-            settings);
+            settings,
+            bad);
   }
 
   SourceSettings.Note notedSettings() {
@@ -119,6 +125,13 @@ final class SourceState {
   void noteLoss(long untilMs) {
     lostUntilMs = Math.max(lostUntilMs, untilMs);
     delayedUntilMs = Math.max(delayedUntilMs, untilMs);
+  }
+
+  void count(RecordCounts more) {
+    counts = counts.plus(more);
+    if (counts.bad() != null) {
+      bad.put("", counts.bad());
+    }
   }
 
   boolean awaitsTheOperator() {
@@ -187,6 +200,7 @@ final class SourceState {
   void readSeal(Optional<byte[]> position, long nowMs) {
     long number = position.map(ByteReader::new).map(this::readSeal).orElse(0L);
     maps.forEach(map -> map.endReading(number));
+    counts = counts.withBad(bad.view().get(""));
     lostUntilMs = Math.max(lostUntilMs, source.timing().lostUntilMs());
     delayedUntilMs = lostUntilMs;
     forgotten.extendTo(source.timing().lostUntilMs());

@@ -26,7 +26,7 @@ import obligo.formats.ByteWriter;
  * </pre>
  */
 final class SteadyWriters {
-  private static final long LONGEST_PAUSE_MS = 2000;
+  static final long LONGEST_PAUSE_MS = 2000;
   private static final long STEADY_AFTER_MS = 5000;
 
   /**
@@ -122,7 +122,7 @@ final class SteadyWriters {
     }
   }
 
-  /** The writer has said that it will post no more. */
+  /** The writer has said that it will post no more, or is taken to. */
   void left(String writer) {
     runs.remove(writer);
     changed.add(writer);
@@ -139,9 +139,25 @@ final class SteadyWriters {
   }
 
   private boolean isLost(Run run, long nowMs, long lostUntilMs) {
+    return silenceMs(run, nowMs, lostUntilMs) > patienceMs;
+  }
+
+  private long silenceMs(Run run, long nowMs, long lostUntilMs) {
     long silentSinceMs =
         run.lastMs < lostUntilMs ? Math.max(run.lastMs, firstPostMs.orElse(nowMs)) : run.lastMs;
-    return nowMs - silentSinceMs > patienceMs;
+    return nowMs - silentSinceMs;
+  }
+
+  /** Gives each steady writer that has been silent for longer than that, and how far it came. */
+  Map<String, Long> silentFor(long ms, long nowMs, long lostUntilMs) {
+    Map<String, Long> silent = new TreeMap<>();
+    runs.forEach(
+        (writer, run) -> {
+          if (run.isSteady() && !run.isGivenUp() && silenceMs(run, nowMs, lostUntilMs) > ms) {
+            silent.put(writer, run.reachedMs);
+          }
+        });
+    return silent;
   }
 
   /** Whether it will give nobody up until somebody posts. */

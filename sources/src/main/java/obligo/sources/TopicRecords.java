@@ -36,7 +36,7 @@ public record TopicRecords(
     boolean namesAnUnknownNode = false;
     try {
       for (int i = 0; i < part.messages().size() && (i < 2 || bytes < mostBytes); i++) {
-        given.add(json.read(part.messages().get(i), nowMs));
+        given.add(named(json.read(part.messages().get(i), nowMs), part, i));
         for (SourceRecord record : given.getLast()) {
           bytes += RecordJson.heapOf(record);
         }
@@ -48,6 +48,19 @@ public record TopicRecords(
     memory.accept(bytes);
     List<SourceRecord> records = given.stream().map(List::getFirst).toList();
     return new TopicRecords(part, records, given, flaw, namesAnUnknownNode, json, nowMs);
+  }
+
+  /** A bad record says which message it was. */
+  private static List<SourceRecord> named(
+      List<SourceRecord> given, TopicPost.Part part, int index) {
+    SourceRecord first = given.getFirst();
+    if (first.flaw() == null) {
+      return given;
+    }
+    String flaw =
+        "partition %d, offset %d: %s"
+            .formatted(part.partition(), part.messages().get(index).offset(), first.flaw());
+    return List.of(SourceRecord.bad(flaw, first.timeNs(), first.id(), first.node()));
   }
 
   private static long sizeOf(TopicPost.Message message) {

@@ -393,9 +393,10 @@ public final class TopicSource {
   /** A record of another node, or from before the cluster, shows only how far its partition is. */
   private SourceRecord forThisNode(SourceRecord record) {
     boolean isAnothers = record.node() != SourceRecord.NO_NODE && record.node() != node;
-    return isAnothers || record.timeMs() < context.source().times().startMs(context.firstEpoch())
-        ? SourceRecord.nothingAt(record.timeNs())
-        : record;
+    boolean isOlder =
+        !record.isBadAndUntimed()
+            && record.timeMs() < context.source().times().startMs(context.firstEpoch());
+    return isAnothers || isOlder ? SourceRecord.nothingAt(record.timeNs()) : record;
   }
 
   /** How much of one part has been taken. */
@@ -449,6 +450,10 @@ public final class TopicSource {
       for (int i = taken; i < credible.known(); i++) {
         TopicPost.Message message = part.messages().get(i);
         int first = records.size();
+        if (unsavedMs > 0 && forThisNode(read.records().get(i)).isBadAndUntimed()) {
+          // It counts as a lost message, and a loss comes before all the times of its entry.
+          return i;
+        }
         for (SourceRecord given : read.given().get(i)) {
           SourceRecord record = forThisNode(given);
           var sorted = second.sort(record, message, part.partition(), unsavedMs);
@@ -485,10 +490,11 @@ public final class TopicSource {
               : 0;
       boolean isLossNew = part.followsLoss() && !hasBegun;
       if (isLossNew) {
-        lastLossMs = nowMs;
         watch.scan().noteLoss(part.partition());
       }
-      boolean hasLoss = isLossNew || offsets.of(part.partition()).hasLoss();
+      boolean losesMore = isLossNew || records.stream().anyMatch(SourceRecord::isBadAndUntimed);
+      lastLossMs = losesMore ? nowMs : lastLossMs;
+      boolean hasLoss = losesMore || offsets.of(part.partition()).hasLoss();
       OptionalLong lostUntilMs = hasLoss ? endOfLossMs(idleAtMs > 0, nowMs) : OptionalLong.empty();
       lostUntilMs.ifPresent(timeMs -> live.noteLoss(timeMs + 1));
       PartitionHoles holes = holesUpTo(end, idleAtMs, nowMs);
@@ -560,7 +566,7 @@ public final class TopicSource {
     private OptionalLong endOfLossMs(boolean isIdle, long nowMs) {
       Source.Timing timing = context.source().timing();
       long latestMs = lastLossMs + timing.maxAheadMs();
-      for (int i = 0; i < read.records().size(); i++) {
+      for (int i = taken; i < read.records().size(); i++) {
         SourceRecord record = read.records().get(i);
         if (record.timeMs() > reachedMs()) {
           long repeatedMs = record.timeMs() + (record.id() == null ? 0 : timing.repeatsWithinMs());

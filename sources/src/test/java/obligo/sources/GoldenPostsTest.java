@@ -69,6 +69,16 @@ class GoldenPostsTest {
   }
 
   @Test
+  void mappedAndBadRecordsAreWrittenAsTheyWere() {
+    var node =
+        new TestNode(
+            MappingTest.BASKETS
+                + "'bad': 'gap', 'id': ['/id'], 'lateness': '2s', 'writers': ['a']");
+    node.post("a", MappingTest.basket(1, 100, 7, 7) + MappingTest.basket(2, 200, "'x'") + "17");
+    GOLDEN.pin("source-post-with-bad-records", node.lastEntry());
+  }
+
+  @Test
   void aRestoreIsWrittenAsItWas() {
     var node = new TestNode("'lateness': '2s', 'writers': 'any'");
     node.runUntil(20_000);

@@ -27,7 +27,8 @@ class SourcesTest {
     assertThat(source.shape().type()).hasToString("/type");
     assertThat(source.timing())
         .isEqualTo(
-            new Source.Timing(List.of("a", "b"), 30_000, 120_000, 10_000, 80_000, 60_000, 0));
+            new Source.Timing(
+                List.of("a", "b"), 30_000, 120_000, 10_000, 80_000, 60_000, 0, Long.MAX_VALUE));
   }
 
   @ParameterizedTest

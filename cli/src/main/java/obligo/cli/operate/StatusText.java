@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import obligo.cli.Words;
 import obligo.node.report.ClusterStatus;
 import obligo.node.report.ClusterStatus.Member;
 import obligo.node.report.ClusterStatus.Node;
@@ -208,6 +209,11 @@ record StatusText(ClusterStatus status, boolean all) {
                 records.late(),
                 records.repeated(),
                 records.passedOver())
+        + (records.bad() == null
+            ? ""
+            : "    %s left gaps; the last: %s%n"
+                .formatted(
+                    Words.counted(records.bad().count(), "bad record"), records.bad().last()))
         + (source.waiting() == null ? "" : "    it waits, since " + source.waiting() + "\n");
   }
 

@@ -42,7 +42,10 @@ final class LatenessReport {
   void read(SourceRecord record) {
     if (source.shape().isMapped()) {
       neverGiven.remove(record.type());
-    } else if (record.event() == null && !record.restates() && undeclared.size() < MOST_TYPES) {
+    } else if (record.event() == null
+        && !record.restates()
+        && record.flaw() == null
+        && undeclared.size() < MOST_TYPES) {
       undeclared.add(record.type());
     }
   }
@@ -77,6 +80,17 @@ final class LatenessReport {
               .formatted(
                   undeclared.stream().map(Json::quote).collect(Collectors.joining(", ")),
                   undeclared.size() == MOST_TYPES ? ", and perhaps more" : "");
+    }
+    long bad = files.stream().mapToLong(file -> file.bad().count()).sum();
+    if (bad > 0) {
+      summary +=
+          "  %s left gaps; the first: %s%n"
+              .formatted(
+                  Words.counted(bad, "bad record"),
+                  files.stream()
+                      .flatMap(file -> file.bad().first().stream())
+                      .findFirst()
+                      .orElseThrow());
     }
     if (!neverGiven.isEmpty()) {
       summary +=

@@ -42,7 +42,8 @@ record RecordFile(
     long latestMs,
     Map<Integer, Long> latestMsByNode,
     Map<YearMonth, Long> firstLineByMonth,
-    long disorderMs) {
+    long disorderMs,
+    BadLines bad) {
   private static final String ROTATION = "([-._][0-9].*)";
   static final Pattern NAME =
       Pattern.compile("(.*)\\.(jsonl|ndjson|json|csv|tsv)(\\.gz)?", Pattern.CASE_INSENSITIVE);
@@ -62,8 +63,10 @@ record RecordFile(
     Map<Integer, Long> latestMsByNode = new HashMap<>();
     Map<YearMonth, Long> firstLineByMonth = new HashMap<>();
     long disorderMs = 0;
+    var bad = new BadLines(path);
     try (RecordReader records = open(path, maker)) {
       for (SourceRecord each = next(records, path); each != null; each = next(records, path)) {
+        bad.add(each);
         if (each.timeNs() != SourceRecord.NO_TIME) {
           earliestMs = Math.min(earliestMs, each.timeMs());
           latestMs = Math.max(latestMs, each.timeMs());
@@ -73,6 +76,9 @@ record RecordFile(
           disorderMs = Math.max(disorderMs, latestMs - each.timeMs());
         }
       }
+    }
+    if (latestMs == 0 && bad.first().isPresent()) {
+      throw new BadInput(bad.first().get());
     }
     return latestMs == 0
         ? Optional.empty()
@@ -85,7 +91,8 @@ record RecordFile(
                 latestMs,
                 latestMsByNode,
                 firstLineByMonth,
-                disorderMs));
+                disorderMs,
+                bad));
   }
 
   /** A record that names no node shows how far the writer has come with them all. */

@@ -10,9 +10,11 @@ import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import obligo.cli.trace.RecordSorter.Line;
 import obligo.model.Batch;
@@ -42,6 +44,10 @@ final class SourceTrace implements AutoCloseable {
   private final long firstWhole;
   private final Map<Integer, Long> gapsFromByNode = new HashMap<>();
   private final long endEpoch;
+
+  /** For the first epoch of each, the first after it. They do not overlap. */
+  private final NavigableMap<Long, Long> gapsOfBadLines = new TreeMap<>();
+
   private final List<Cursor> cursors = new ArrayList<>();
   private final Queue<Cursor> unfinished =
       new PriorityQueue<>(Comparator.comparingLong(Cursor::frontierMs));
@@ -89,6 +95,23 @@ final class SourceTrace implements AutoCloseable {
     unfinished.addAll(cursors);
     sorter = new RecordSorter(times, schema);
     report = new LatenessReport(source, files);
+    files.stream()
+        .flatMap(
+            file ->
+                file
+                    .bad()
+                    .spans(Math.max(file.disorderMs(), source.timing().latenessMs()))
+                    .stream())
+        .sorted(Comparator.comparingLong(BadLines.Span::fromMs))
+        .forEachOrdered(
+            span -> addGap(times.epochAt(span.fromMs()), times.epochAt(span.untilMs()) + 1));
+  }
+
+  /** None may begin before the last one. */
+  private void addGap(long from, long before) {
+    Map.Entry<Long, Long> last = gapsOfBadLines.lastEntry();
+    gapsOfBadLines.merge(
+        last != null && from <= last.getValue() ? last.getKey() : from, before, Math::max);
   }
 
   Iterator<Batch> batchesOf(int node) {
@@ -115,10 +138,16 @@ final class SourceTrace implements AutoCloseable {
         placeInOrder(sorter.takeAnEpoch());
       }
     }
+    long next = batcher.nextEpoch();
+    Map.Entry<Long, Long> gap = gapsOfBadLines.floorEntry(next);
+    long gapsBefore = next >= gapsFrom ? endEpoch : gap == null ? 0 : gap.getValue();
+    long alikeBefore =
+        next < gapsBefore
+            ? gapsBefore
+            : Math.min(
+                gapsFrom, Objects.requireNonNullElse(gapsOfBadLines.higherKey(next), gapsFrom));
     List<Batch> batches =
-        batcher.nextEpoch() < gapsFrom
-            ? batcher.batchesBefore(Math.min(completeBefore(), gapsFrom), firstWhole, 0)
-            : batcher.batchesBefore(completeBefore(), firstWhole, endEpoch);
+        batcher.batchesBefore(Math.min(completeBefore(), alikeBefore), firstWhole, gapsBefore);
     if (!batches.isEmpty()) {
       batcher.sealed(batches);
     }
@@ -159,6 +188,14 @@ final class SourceTrace implements AutoCloseable {
                 stampMs,
                 fresh -> report.delayed(delaysMs.getOrDefault(fresh, 0L)))
             .counts());
+  }
+
+  /** A bad record that names none may be any node's. */
+  private List<Integer> nodesOf(SourceRecord record) {
+    if (batchers.containsKey(record.node())) {
+      return List.of(record.node());
+    }
+    return record.flaw() == null ? source.nodes().subList(0, 1) : source.nodes();
   }
 
   private long completeBefore() {
@@ -206,13 +243,13 @@ final class SourceTrace implements AutoCloseable {
         } else {
           report.read(record);
           greatestMs = Math.max(greatestMs, record.timeMs());
-          int node =
-              batchers.containsKey(record.node()) ? record.node() : source.nodes().getFirst();
-          var line = new Line(record, node, writer, greatestMs - record.timeMs());
-          if (record.id() == null) {
-            withoutIds.add(line);
-          } else {
-            sorter.add(line);
+          for (int node : nodesOf(record)) {
+            var line = new Line(record, node, writer, greatestMs - record.timeMs());
+            if (record.id() == null || record.flaw() != null) {
+              withoutIds.add(line);
+            } else {
+              sorter.add(line);
+            }
           }
         }
       } while (record != null

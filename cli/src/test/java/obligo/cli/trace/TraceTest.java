@@ -122,6 +122,46 @@ class TraceTest {
     assertThatThrownBy(this::backtest).hasMessageContaining("points to the column \"ok\"");
   }
 
+  @ParameterizedTest
+  @CsvSource({"jsonl", "csv"})
+  void aBadLineLeavesAGapAtItsTimeOrBetweenItsNeighbours(String ending) throws IOException {
+    write(
+        "sources.json",
+        "{'sources': [{" + SOURCE.replace("2s", "0s") + ", 'writers': 'any', 'bad': 'gap'}]}");
+    write(
+        "trace/till.jsonl",
+        IntStream.range(0, 5)
+            .mapToObj(n -> line("sale", n, 10_000L * n))
+            .collect(Collectors.joining()));
+    String form = ending.equals("csv") ? "%s,%s,%s\n" : "{'type': '%s', 'n': '%s', 'ts': %s}\n";
+    write(
+        "trace/bank." + ending,
+        (ending.equals("csv") ? "type,n,ts\n" : "")
+            + form.formatted("paid", "x", NOON_MS + 10_500)
+            + form.formatted("tick", "", NOON_MS + 25_000)
+            + form.formatted("paid", "x", "yesterday")
+            + form.formatted("tick", "", NOON_MS + 35_000)
+            + form.formatted("tick", "", NOON_MS + 45_000));
+
+    assertThat(backtest())
+        .containsExactlyInAnyOrder(
+            "0.0 broken", "100.0 undecided", "200.0 broken", "300.0 undecided", "400.0 broken");
+    assertThat(report)
+        .contains("2 bad records left gaps", "bank." + ending + ": line ", "field \"n\"");
+  }
+
+  @Test
+  void aBadRecordThatNamesNoNodeLeavesAGapAtEach() throws IOException {
+    write(
+        "sources.json",
+        "{'sources': [{" + SOURCE + ", 'writers': 'any', 'node': '/at', 'bad': 'gap'}]}");
+    write(
+        "trace/all.csv",
+        "type,n,ts,at\nsale,1,%d,till\npaid,1,%d,\ntick,,%d,\n"
+            .formatted(NOON_MS, NOON_MS + 500, NOON_MS + 5000));
+    assertThat(backtest()).containsExactly("0.0 undecided");
+  }
+
   @Test
   void oneFileServesAGroup() throws IOException {
     write(

@@ -265,6 +265,13 @@ final class Metrics {
       add(Counted.RECORDS, records.late(), "node", node, "outcome", "late");
       add(Counted.RECORDS, records.repeated(), "node", node, "outcome", "repeated");
       add(Counted.RECORDS, records.passedOver(), "node", node, "outcome", "passed_over");
+      add(
+          Counted.RECORDS,
+          records.bad() == null ? 0 : records.bad().count(),
+          "node",
+          node,
+          "outcome",
+          "bad");
       add(Gauged.LATENESS, source.latenessMs() / 1e3, "node", node);
       add(Gauged.SILENT, source.silentWriters(), "node", node);
       add(Gauged.UNSEALED, source.unsealedEvents(), "node", node);

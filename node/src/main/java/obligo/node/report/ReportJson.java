@@ -1,5 +1,6 @@
 package obligo.node.report;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Optional;
 import obligo.engine.explain.Lookup;
 import obligo.engine.explain.Term;
 import obligo.model.BadInput;
+import obligo.sources.RecordCounts;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -19,6 +21,7 @@ public final class ReportJson {
       JsonMapper.builder()
           .enable(JsonWriteFeature.ESCAPE_NON_ASCII)
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .addMixIn(RecordCounts.class, WithoutNulls.class)
           .build();
 
   private static final JsonMapper STRICT =
@@ -36,6 +39,9 @@ public final class ReportJson {
     @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.FAIL)
     List<List<String>> eachEvent();
   }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  private interface WithoutNulls {}
 
   private ReportJson() {}
 

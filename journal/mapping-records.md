@@ -1,0 +1,32 @@
+# From records to events
+
+**The problem.** Tried as a payments team would, a source refused most of what such a team has: records with no type, legs in a list, a member named `type`, `"id": "12"`, times with no zone, and gzip. A changed field in 500 messages took 500 `skip` commands, and a writer that was scaled away made every verdict `undecided` until an operator came. [The manual](../docs/sources.md#from-records-to-events) has the settings that answer this. This entry has the decisions behind them.
+
+## One mapper
+
+`RecordMapper` asks a `RecordValues` what pointers find. JSON gives it a tree of only the parts that some pointer leads to, read in one pass, and a table gives it a row. Posts, messages and files all go through it, and then through the `RecordMaker` and `Batcher` of plain records. Another format needs only to become one JSON object, or to implement those three methods.
+
+## Several events from one record
+
+| Against | What was chosen, and why |
+| --- | --- |
+| ids | An event's id is the record's, with its type and the number of events of that type before it. Two equal legs both count, and a repeat of the record drops both. The first has the id that a plain source would give, so a source can gain `events`, or an entry for another type, while ids are remembered. Numbering by entry would have saved a resent record twice after any such edit. |
+| an `id` of one pointer | Refused beside `events`. That form keeps a digest of each undeclared member in case it is declared later, and with a mapping any member at any depth may become any field. A list needs none. |
+| refused posts | A corrected line is known by the place of the last good record after it. The first plan counted places in events. Then one corrected line with two legs would have passed for two, and the other line's time would have been sealed. Places count records. |
+| Kafka's offsets | A message is taken whole or not at all, and its offset is saved in the entry with its events. Two bytes of a list can become 250 of heap, and a post that is refused for its memory would come again for ever. So a part is read only until its events have 32 times its bytes, and one record gives at most 10,000 events. |
+| exact writers, late events | Nothing new: a post is known by its unpacked bytes, and a record's events have one time, so they are late together. |
+| a type that is declared later | A plain source that has passed nothing over vouches for a new type from its first epoch. A mapped one cannot, since any record might have given it. It counts as having passed over every undeclared type. |
+
+A misspelt type or field in `events` is refused when the file is read, since it would make events count as absent. A misspelt `when` cannot be, so `backtest` names the types that its sample never gave.
+
+## Bad records
+
+A bad record with a time sets the flag that an epoch's part already had for late changes of states. So its gap is in the same entry as the good records, survives a failover, and works in `backtest` unchanged. One with no time reuses what each kind already had for a loss: a doubt over HTTP, and a lost message in a topic. Running `skip` for each was rejected, since that takes a round trip to the connector for each message.
+
+- A bad record first had no id. A post that was sent again after its epoch had ended then left a second gap, and raised the alert for late events. It now has one, made of its time alone, which its correction does not share.
+- A parser cannot go on after a syntax error, and a line that is cut short swallows the next. Starting again at the error's offset would lose that next line, and a packed file cannot seek. So with `"gap"` the text is cut before each line that begins with a brace. In a list there is no such safe place, so a list that is not JSON is refused.
+- An exact writer's record with no time leaves a gap until `max_ahead` after it came. That is long, but such a writer promises nothing less, and its seals rest on no guess.
+
+## Forgetting a writer
+
+`forget_after` makes the time from the writer's last watermark until then a gap, and saves that in the same position that drops the writer. Nobody is forgotten while the source holds its seals after a fault of its own. A writer that is cut off looks just like one that has stopped, so the setting is off by default, and `check` and `status` name it as an assumption.
