@@ -16,6 +16,8 @@ The wait is not saved. If the leader changes again between the stuck post and th
 
 **Checks.** Nine new cases of `DroppedPostsTest` failed before the fix, and so did 8 of the first 40 seeds of the simulator's new family, a hole in a long outage. The simulator no longer excuses the time of a hold.
 
+On six real processes, 50 sales a second were each paid at two nodes with named writers. One writer dropped 16 s of payments, and the process that is meant to lead its node was killed 2 s into them. The other sent each post until it was saved. The 802 dropped payments gave 802 `undecided`, and the other 3,998 instances were `met`.
+
 `DoubtsTest` had a writer that "stood still" through a stall of 30 s and sent nothing again. That is the very input of a writer that dropped 30 s, so the test now has it send the post that it waited with.
 
 ## What no design can know

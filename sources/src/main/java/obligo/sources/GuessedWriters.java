@@ -79,9 +79,18 @@ abstract sealed class GuessedWriters extends WriterPolicy permits NamedWriters, 
     return timesMs.length == 0 && post.newestMs() > 0 ? new long[] {post.arrivedMs()} : timesMs;
   }
 
+  /** It may be an old attempt, which was overtaken by one that is saved. */
   @Override
   void refused(String writer, RefusedPost post, long nowMs) {
-    doubt(post, _ -> true, nowMs);
+    if (!mayHavePassedOverEvents(post) && post.isARepeat(state.batcher::isRepeat)) {
+      refusedEarlier(List.of(post), nowMs);
+    } else {
+      doubt(post, _ -> true, nowMs);
+    }
+  }
+
+  private boolean mayHavePassedOverEvents(RefusedPost post) {
+    return post.passedOverAnyOf(state.context.newest().get().types().size());
   }
 
   /** A record of an epoch that has ended was saved, or is too late for any gap. */
@@ -99,7 +108,7 @@ abstract sealed class GuessedWriters extends WriterPolicy permits NamedWriters, 
   }
 
   private void doubt(RefusedPost post, Predicate<RefusedPost.Mark> isMissing, long nowMs) {
-    if (post.passedOverAnyOf(state.context.newest().get().types().size())) {
+    if (mayHavePassedOverEvents(post)) {
       post.addUnreadPart();
     }
     post.doubts(isMissing, state.sealedUntilMs(), state.writersTimeMs(nowMs)).stream()

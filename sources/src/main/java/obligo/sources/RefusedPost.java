@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class RefusedPost {
+  private static final int MOST_IDS = 4096;
+
   /** What a good record is known by. */
   record Mark(long timeMs, long value) {}
 
@@ -73,6 +75,9 @@ public final class RefusedPost {
   /** Of its first, its newest and its last good record, since it may return in parts. */
   private List<Mark> marks = List.of();
 
+  /** If all these are saved, so is the post. Null if that cannot be told. Notices lack them. */
+  private @Nullable List<SourceRecord.Id> ids = new ArrayList<>();
+
   private long placeOfLast;
   private int records;
   private boolean hasPassedOver;
@@ -91,6 +96,15 @@ public final class RefusedPost {
     return post;
   }
 
+  public static RefusedPost of(LiveSource.Post whole) {
+    RefusedPost post = of(whole.records());
+    SourceRecord.Id key = whole.key();
+    if (key != null) {
+      post.ids = new ArrayList<>(List.of(key));
+    }
+    return post;
+  }
+
   void add(SourceRecord record) {
     if (record.flaw() != null) {
       addBadLine(record.timeNs());
@@ -99,6 +113,7 @@ public final class RefusedPost {
     endLine();
     records += record.follows() ? 0 : 1;
     if (record.matters()) {
+      addId(record.id());
       var mark = new Mark(record.timeMs(), markOf(record.timeNs(), record.event()));
       Mark newest = marks.isEmpty() || mark.timeMs >= marks.get(1).timeMs ? mark : marks.get(1);
       marks = List.of(marks.isEmpty() ? mark : marks.getFirst(), newest, mark);
@@ -111,8 +126,22 @@ public final class RefusedPost {
     }
   }
 
+  private void addId(SourceRecord.@Nullable Id id) {
+    if (ids != null && id != null && ids.size() < MOST_IDS) {
+      ids.add(id);
+    } else {
+      ids = null;
+    }
+  }
+
+  /** Whether all of it was read, and to take it would have added nothing. */
+  boolean isARepeat(Predicate<SourceRecord.Id> isSaved) {
+    return ids != null && !ids.isEmpty() && ids.stream().allMatch(isSaved);
+  }
+
   /** A line that began as a record. */
   void addBadLine(long timeNs) {
+    ids = null;
     endLine();
     badAtTheEnd = timeNs == SourceRecord.NO_TIME ? Span.UNKNOWN : Span.at(Timestamps.toMs(timeNs));
     whole = whole.plus(badAtTheEnd);
@@ -126,6 +155,7 @@ public final class RefusedPost {
 
   /** It held more, which may be of any time. */
   void addUnreadPart() {
+    ids = null;
     whole = whole.plus(Span.UNKNOWN);
   }
 

@@ -163,6 +163,35 @@ class DroppedPostsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "a new record", "a bad line", "an unread part"})
+  void anAttemptThatTheLeaderRefusesAfterOneWasSavedIsAGapOnlyIfItHeldMore(String more) {
+    for (String members : KINDS) {
+      TestNode node = steady(members);
+      node.post("a", sale(1, 30_000) + sale(2, 30_000));
+      node.failOverFor(0);
+      String middle =
+          more.equals("a new record") ? sale(3, 30_000) : more.equals("a bad line") ? NO_TYPE : "";
+      RefusedPost attempt = node.salvage(sale(1, 30_000) + middle + sale(2, 30_000));
+      if (more.equals("an unread part")) {
+        attempt.wasCutShort();
+      }
+      node.refuse("a", attempt);
+      tickUntil(node, 60_000);
+      assertThat(node.gaps().isEmpty()).as(members).isEqualTo(more.equals("nothing"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"k", "another"})
+  void withoutIdsSuchAnAttemptIsKnownByItsKey(String key) {
+    TestNode node = steady("'time': '/ts', 'unit': 'ms', " + KINDS.getFirst());
+    node.postWithKey("a", "k", sale(1, 30_000));
+    node.refuse("a", RefusedPost.of(node.keyed("a", key, sale(1, 30_000))));
+    tickUntil(node, 60_000);
+    assertThat(node.gaps()).isEqualTo(key.equals("k") ? List.of() : List.of(30_000L));
+  }
+
   @Test
   void theStartOfAnOldAttemptLeavesNoGap() {
     TestNode node = steady(KINDS.getFirst());

@@ -103,8 +103,12 @@ final class TestNode {
   }
 
   RecordCounts postWithKey(String writer, String key, String lines) {
+    return take(keyed(writer, key, lines)).counts();
+  }
+
+  LiveSource.Post keyed(String writer, String key, String lines) {
     var id = SourceRecord.Id.ofPost(key, lines.getBytes(UTF_8), 7);
-    return take(new LiveSource.Post(writer, read(lines), clock(), 0, false, false, id)).counts();
+    return new LiveSource.Post(writer, read(lines), clock(), 0, false, false, id);
   }
 
   /** An exact writer's post. {@code flags} may hold "gap" and "last". */
@@ -132,7 +136,11 @@ final class TestNode {
 
   /** A post is refused, and what can be read of it is noted. */
   void refuse(String writer, String lines) {
-    live.refused(writer, "no", salvage(lines), clock());
+    refuse(writer, salvage(lines));
+  }
+
+  void refuse(String writer, RefusedPost post) {
+    live.refused(writer, "no", post, clock());
     savePosition();
   }
 

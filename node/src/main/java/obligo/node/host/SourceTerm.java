@@ -325,13 +325,13 @@ final class SourceTerm {
     Optional<String> doubt = monitor.whyInDoubt();
     noteAnyLoss(nowMs);
     if (doubt.isPresent()) {
-      refused(LiveSource.NO_WRITER, doubt.get(), RefusedPost.of(post.records()));
+      refused(LiveSource.NO_WRITER, doubt.get(), RefusedPost.of(post));
       answer.complete(NodeSource.unavailable(doubt.get()));
     } else if (hasEvents && full.isPresent()) {
-      refused(LiveSource.NO_WRITER, full.get(), RefusedPost.of(post.records()));
+      refused(LiveSource.NO_WRITER, full.get(), RefusedPost.of(post));
       answer.complete(NodeSource.unavailable(full.get()));
     } else if (hasEvents && busy.isPresent()) {
-      refused(LiveSource.NO_WRITER, busy.get(), RefusedPost.of(post.records()));
+      refused(LiveSource.NO_WRITER, busy.get(), RefusedPost.of(post));
       answer.complete(new NotSaved(new Outcome.Busy(busy.get())));
     } else {
       take(post, nowMs, answer);
