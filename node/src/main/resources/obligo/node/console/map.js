@@ -10,6 +10,7 @@ const LONGEST_BAR = 34;
 const ALL_NAMED_UP_TO = 48;
 const MOST_NAMED = 8;
 const MOST_ARROWS = 400;
+const HUBS_NAMED_UP_TO = 12;
 
 const at = (angle, radius) => [Math.sin(angle) * radius, -Math.cos(angle) * radius];
 
@@ -53,13 +54,14 @@ function mark(node, angle, { step, busiest, epochMs, named }) {
   );
 }
 
-function hub(partition, [x, y]) {
+function hub(partition, [x, y], isNamed) {
+  const [width, height] = isNamed ? [40, 20] : [5, 5];
   return svg(
     `g.hub.${partition.led_by === null ? "absent" : "well"}`,
     { transform: `translate(${x} ${y})` },
     svg("title", `Partition ${partition.partition} of the log, led by ${partition.led_by ?? "nobody"}`),
-    svg("rect", { x: -20, y: -10, width: 40, height: 20, rx: 10 }),
-    svg("text", { "text-anchor": "middle" }, `log ${partition.partition}`),
+    svg("rect", { x: -width / 2, y: -height / 2, width, height, rx: height / 2 }),
+    isNamed && svg("text", { "text-anchor": "middle" }, `log ${partition.partition}`),
   );
 }
 
@@ -84,7 +86,7 @@ function ring({ nodes, partitions, waits, epoch_ms: epochMs }) {
   const hubs = partitions.map((partition, number) => {
     const point = at((2 * Math.PI * number) / partitions.length, partitions.length > 1 ? Math.min(80, 16 + 7 * partitions.length) : 0);
     points.set(`partition ${number}`, point);
-    return hub(partition, point);
+    return hub(partition, point, partitions.length <= HUBS_NAMED_UP_TO);
   });
   const named = new Set(nodes.length <= ALL_NAMED_UP_TO ? nodes : troubled(nodes).slice(0, MOST_NAMED));
   const busiest = Math.max(1, ...nodes.map((node) => node.events_per_s));
