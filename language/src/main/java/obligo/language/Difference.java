@@ -1,5 +1,7 @@
 package obligo.language;
 
+import java.util.Set;
+import java.util.HashSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -111,8 +113,9 @@ public record Difference(
   }
 
   private static List<String> onlyIn(Topology one, Topology other, String group) {
+    Set<Integer> ofOther = new HashSet<>(other.groups().getOrDefault(group, List.of()));
     return one.groups().getOrDefault(group, List.of()).stream()
-        .filter(node -> !other.groups().getOrDefault(group, List.of()).contains(node))
+        .filter(node -> !ofOther.contains(node))
         .map(one.nodes()::get)
         .toList();
   }

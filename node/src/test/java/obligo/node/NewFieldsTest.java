@@ -1,5 +1,6 @@
 package obligo.node;
 
+import java.net.http.HttpRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class NewFieldsTest {
   private static final String DECLARED =
       LocalServers.RULES.replace("reply(id: int)", "reply(id: int, fee: int?)");
+  private static final String NODES = "'a', 'b', 'c'";
   private static final String RULE =
       "rule paid on q: ask at a expect once[0,%d] reply(fee == 5) at a";
   private static final String BATCH =
@@ -79,6 +81,21 @@ class NewFieldsTest {
           .contains(
               start + ",\"index\":0,\"verdict\":\"met\"",
               (start + 1) + ",\"index\":0,\"verdict\":\"broken\"");
+    }
+  }
+
+  @Test
+  void aNodeThatIsAwayHoldsUpOnlyTheRulesThatCanReadIt(@TempDir Path folder) throws IOException {
+    Settings settings = Settings.DEFAULT.withJournal(Settings.JournalMode.LOCAL);
+    try (var cluster = new LocalServers(folder, settings).startAll()) {
+      cluster.stop("b");
+      assertThat(apply(cluster, 1, DECLARED).statusCode()).isEqualTo(200);
+
+      assertThat(apply(cluster, 2, DECLARED + RULE.formatted(0)).statusCode()).isEqualTo(200);
+
+      String atAll = RULE.formatted(0).replace("5) at a", "5) at all");
+      assertThat(cluster.send(change(cluster, 3, DECLARED + atAll, NODES, /* isDryRun= */ false)).body())
+          .contains("b has not said that it saves the added fields");
     }
   }
 
@@ -165,10 +182,20 @@ class NewFieldsTest {
   }
 
   private static HttpResponse<String> apply(LocalServers cluster, int base, String rules) {
-    return post(cluster, base, rules, "'a', 'b', 'c'", /* isDryRun= */ false);
+    return post(cluster, base, rules, NODES, /* isDryRun= */ false);
   }
 
   static HttpResponse<String> post(
+      LocalServers cluster, int base, String rules, String nodes, boolean isDryRun) {
+    var request = change(cluster, base, rules, nodes, isDryRun);
+    List<HttpResponse<String>> answers = new ArrayList<>();
+    Await.until(
+        "the change is answered",
+        () -> answers.add(cluster.send(request)) && answers.getLast().statusCode() != 503);
+    return answers.getLast();
+  }
+
+  private static HttpRequest.Builder change(
       LocalServers cluster, int base, String rules, String nodes, boolean isDryRun) {
     String body =
         Json.write(
@@ -185,12 +212,6 @@ class NewFieldsTest {
                     .writeEndObject()
                     .writeEndArray()
                     .writeEndObject());
-    var request =
-        cluster.request("c", "/v1/rules", cluster.token).POST(BodyPublishers.ofString(body));
-    List<HttpResponse<String>> answers = new ArrayList<>();
-    Await.until(
-        "the change is answered",
-        () -> answers.add(cluster.send(request)) && answers.getLast().statusCode() != 503);
-    return answers.getLast();
+    return cluster.request("c", "/v1/rules", cluster.token).POST(BodyPublishers.ofString(body));
   }
 }

@@ -1,5 +1,11 @@
 package obligo.node.http;
 
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import obligo.language.Place;
+import obligo.language.Formula;
+import obligo.language.Trigger;
+import obligo.model.Topology;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -31,7 +37,7 @@ record AddedFields(
     LongSupplier earliestStart,
     Supplier<List<ProcessReport>> reports) {
   /**
-   * Throws a {@link Problem} unless every node has saved all that the new and changed rules read.
+   * Throws a {@link Problem} unless the new and changed rules read only what has been saved.
    */
   void requireSavedSinceRead(Amendment change) {
     Set<String> fresh = new HashSet<>(change.difference().added());
@@ -58,7 +64,7 @@ record AddedFields(
     long earliest = earliestStart.getAsLong();
     long[] lookBacks = cluster.lookBacksOf(change.next());
     for (Rule rule : readers) {
-      long savedFrom = savedEverywhereFrom(rule, change.next(), notes);
+      long savedFrom = savedFrom(rule, change.next(), notes);
       long firstRead =
           Math.max(cluster.offset().firstEpoch(), earliest - lookBacks[rules.indexOf(rule)]);
       if (firstRead < savedFrom) {
@@ -123,7 +129,22 @@ record AddedFields(
     return byNode;
   }
 
-  private long savedEverywhereFrom(Rule rule, RuleSet rules, Map<Integer, KnownFields> notes) {
+  /** A node that a rule neither starts at nor looks at may be away. */
+  private static IntStream nodesReadBy(Rule rule, Topology topology) {
+    Stream<Place> ofTrigger =
+        rule.trigger() instanceof Trigger.OnEvent on ? Stream.of(on.place()) : Stream.empty();
+    return Stream.concat(ofTrigger, rule.formula().atoms().map(Formula.Atom::place))
+        .flatMapToInt(
+            place ->
+                switch (place) {
+                  case Place.Named named -> named.members().stream().mapToInt(it -> it);
+                  case Place.Here _ -> IntStream.empty();
+                  case Place.Addressed _, Place.OfBound _ -> topology.numbers();
+                })
+        .distinct();
+  }
+
+  private long savedFrom(Rule rule, RuleSet rules, Map<Integer, KnownFields> notes) {
     Set<Long> enough =
         rulebook.versions().stream()
             .map(version -> version.summary().schema())
@@ -133,7 +154,7 @@ record AddedFields(
     long savedFrom = 0;
     // Only a dry run has nodes without seats. They get their processes once it has passed.
     for (int node :
-        rules.topology().numbers().filter(it -> !cluster.seats().of(it).isEmpty()).toArray()) {
+        nodesReadBy(rule, rules.topology()).filter(it -> !cluster.seats().of(it).isEmpty()).toArray()) {
       OptionalLong epoch = notes.getOrDefault(node, KnownFields.NONE).heldFrom(enough::contains);
       if (epoch.isEmpty()) {
         throw Problem.unavailable(
