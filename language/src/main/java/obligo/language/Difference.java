@@ -1,11 +1,11 @@
 package obligo.language;
 
-import java.util.Set;
-import java.util.HashSet;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import obligo.model.BadInput;
 import obligo.model.EventType;

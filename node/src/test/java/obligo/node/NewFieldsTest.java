@@ -1,9 +1,9 @@
 package obligo.node;
 
-import java.net.http.HttpRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -94,7 +94,10 @@ class NewFieldsTest {
       assertThat(apply(cluster, 2, DECLARED + RULE.formatted(0)).statusCode()).isEqualTo(200);
 
       String atAll = RULE.formatted(0).replace("5) at a", "5) at all");
-      assertThat(cluster.send(change(cluster, 3, DECLARED + atAll, NODES, /* isDryRun= */ false)).body())
+      assertThat(
+              cluster
+                  .send(change(cluster, 3, DECLARED + atAll, NODES, /* isDryRun= */ false))
+                  .body())
           .contains("b has not said that it saves the added fields");
     }
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import obligo.cli.ConnectionOptions;
 import obligo.cli.Subcommand;
+import obligo.client.Endpoints;
 import obligo.client.Operator;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.StorageAssumptions;
@@ -22,6 +23,7 @@ import picocli.CommandLine.Option;
 public final class StatusCommand implements Subcommand {
   /**
    * The answer waits for every process that is silent, and in a large cluster for a proxy first.
+   * Each process adds a millisecond to this.
    */
   private static final Duration SILENCE = Duration.ofSeconds(6);
 
@@ -35,7 +37,9 @@ public final class StatusCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    String text = new Operator(cluster.endpoints()).get("/v1/status", SILENCE);
+    Endpoints endpoints = cluster.endpoints();
+    String text =
+        new Operator(endpoints).get("/v1/status", SILENCE.plusMillis(endpoints.urls().size()));
     System.out.print(
         json
             ? text.strip() + "\n"

@@ -1,11 +1,5 @@
 package obligo.node.http;
 
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import obligo.language.Place;
-import obligo.language.Formula;
-import obligo.language.Trigger;
-import obligo.model.Topology;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,12 +9,18 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import obligo.formats.AddedTypes;
 import obligo.language.Amendment;
 import obligo.language.FieldsRead;
+import obligo.language.Formula;
+import obligo.language.Place;
 import obligo.language.Rule;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
+import obligo.language.Trigger;
+import obligo.model.Topology;
 import obligo.node.deployment.Cluster;
 import obligo.node.report.ProcessReport;
 import obligo.sources.Source;
@@ -36,9 +36,7 @@ record AddedFields(
     Rulebook rulebook,
     LongSupplier earliestStart,
     Supplier<List<ProcessReport>> reports) {
-  /**
-   * Throws a {@link Problem} unless the new and changed rules read only what has been saved.
-   */
+  /** Throws a {@link Problem} unless the new and changed rules read only what has been saved. */
   void requireSavedSinceRead(Amendment change) {
     Set<String> fresh = new HashSet<>(change.difference().added());
     fresh.addAll(change.difference().changed());
@@ -154,7 +152,9 @@ record AddedFields(
     long savedFrom = 0;
     // Only a dry run has nodes without seats. They get their processes once it has passed.
     for (int node :
-        nodesReadBy(rule, rules.topology()).filter(it -> !cluster.seats().of(it).isEmpty()).toArray()) {
+        nodesReadBy(rule, rules.topology())
+            .filter(it -> !cluster.seats().of(it).isEmpty())
+            .toArray()) {
       OptionalLong epoch = notes.getOrDefault(node, KnownFields.NONE).heldFrom(enough::contains);
       if (epoch.isEmpty()) {
         throw Problem.unavailable(

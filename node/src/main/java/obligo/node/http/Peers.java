@@ -12,10 +12,13 @@ import java.net.URLEncoder;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import obligo.formats.CursorRefused;
@@ -75,6 +78,7 @@ final class Peers {
 
   private final String self;
   private final Directory directory;
+  private final SilentPeers silent = new SilentPeers(() -> System.nanoTime() / 1_000_000);
   private volatile Optional<SSLSocketFactory> tls = Optional.empty();
 
   Peers(String self, Directory directory, Keyring keyring) {
@@ -112,6 +116,11 @@ final class Peers {
 
   private <R extends Record> Optional<R> ask(
       String process, String path, String token, Class<R> type, int silenceMs) {
+    return silent.ask(process, () -> get(process, path, token, type, silenceMs));
+  }
+
+  private <R extends Record> Optional<R> get(
+      String process, String path, String token, Class<R> type, int silenceMs) {
     try (InputStream body = connect(process, path, token, silenceMs).getInputStream()) {
       return Optional.of(ReportJson.read(new String(body.readAllBytes(), UTF_8), type));
     } catch (IOException down) {
@@ -122,6 +131,26 @@ final class Peers {
           "{} answered {} with what this build cannot read: {}", process, path, e.getMessage());
       return Optional.empty();
     }
+  }
+
+  /**
+   * The first of these to give what is at a path. One that is silent holds up no other for long.
+   */
+  Optional<String> firstToGive(List<String> processes, String path, String token) {
+    var first = new CompletableFuture<String>();
+    Function<String, Supplier<PeerAnswer>> asking =
+        process ->
+            () -> {
+              PeerAnswer answer = call(process, path, null, token, REPORT_MS);
+              if (answer.status() != 200) {
+                answer.close();
+                return PeerAnswer.unavailable();
+              }
+              first.complete(process);
+              return answer;
+            };
+    FirstAnswer.of(processes.stream().map(asking).toList(), REPORT_MS).ifPresent(PeerAnswer::close);
+    return Optional.ofNullable(first.getNow(null));
   }
 
   /** Gets a path, or posts JSON to it. A process that is down counts as unavailable. */

@@ -124,11 +124,13 @@ final class Rulebooks {
       return;
     }
     String token = request.token();
-    String process =
+    List<String> others =
         host.cluster().seats().roster().controlSeats().stream()
             .filter(seat -> !request.relayed() && !seat.equals(host.name()))
-            .filter(seat -> peers.ask(seat, "/v1/rules", token, RuleVersions.class).isPresent())
-            .findFirst()
+            .toList();
+    String process =
+        peers
+            .firstToGive(others, "/v1/rules", token)
             .orElseThrow(
                 () ->
                     Problem.unavailable(
