@@ -61,6 +61,26 @@ It gave `undecided` for a late event from before it, where there should be no in
 
 `find` listed only the rules of the saving epoch, and of an exact time. It now goes by the whole range of times. If the node does not answer, it looks in the log for a verdict of any earlier form.
 
+## Three more kinds that were needless
+
+No trace says which are commonest. These were chosen since a short delay is enough for the first and the third, and the second is the usual form of a limit.
+
+| case | fix |
+| --- | --- |
+| A stored instance of `until`, `since` or nested windows. Its answers name only the epochs with a match, and it cannot ask again for counts | The event joins its own epoch, and the one in which it is saved becomes unknown. Three-valued logic then says whether that matters |
+| A `sum` of a field that is `>= 0`, a `min`, `max` or `distinct`, or a count with a computed limit | One that alone is compared with `<`, `<=`, `>` or `>=` is monotone, as a count is. So a limit that holds with an event too many still holds |
+| A late step was doubted wherever its window might have begun or ended, for any epoch of the bound event | An atom that names a field of the bound event is unknown for a stand-in. So only the windows of the matches that are really bound count |
+
+In 40 seeds of `RelocationTest`, a third of the events are late, and half of the seeds use the store. Of 56,000 instances, 11,729 were `undecided` before, and 9,542 after. No `met` or `broken` differed from that of the sorted events.
+
+| formulas | instances | `undecided` before | after |
+| --- | --- | --- | --- |
+| five with `until`, `since` or nested windows, stored | 5,000 | 1,674 | 383 |
+| `min`, `max` and `distinct` | 6,000 | 1,172 | 735 |
+| seven whose steps name a field of their match | 14,000 | 6,605 | 6,243 |
+
+The third fix at first changed nothing in these cases. It read the facts only of rules that ask for each step apart, and these share one lookup. It still gains little here, since most of those instances also have a late *bound* event, which cannot be moved.
+
 ## What is open
 
 These are still `undecided`, though the saved events decide them. No proof is claimed.

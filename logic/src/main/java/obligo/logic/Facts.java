@@ -116,6 +116,14 @@ public final class Facts {
     slot(slot).rows().takeOne(epoch, node);
   }
 
+  /** Takes back all of the epoch's matches, and leaves unknown whether it has any. */
+  public void forget(int slot, long epoch) {
+    while (hasMatchIn(slot, epoch, epoch)) {
+      unmatch(slot, ANY_NODE, epoch);
+    }
+    unasked(slot, epoch, epoch);
+  }
+
   /**
    * From this epoch on, the slot's state is on at {@code deltaOn} more nodes, and unknown at {@code
    * deltaUnknown} more. It starts off everywhere. A late node cannot be taken out of a sum, so with
@@ -178,6 +186,12 @@ public final class Facts {
     return Arrays.stream(slots, 0, size)
         .map(SlotFacts::rows)
         .anyMatch(rows -> rows.firstFrom(epoch) < rows.firstFrom(epoch + 1));
+  }
+
+  /** Whether any slot that needs its events has one in this epoch. */
+  public boolean hasEventIn(long epoch) {
+    return Arrays.stream(slots, 0, size)
+        .anyMatch(slot -> slot.hasEvents() && slot.rows().total(epoch, epoch) > 0);
   }
 
   /** How many matches, changes and gaps are held. */

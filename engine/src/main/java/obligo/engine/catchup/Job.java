@@ -588,11 +588,10 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
   }
 
   private Doubts.Basis basisOf(int row) {
-    // Only its facts tell which keys its steps have.
     boolean hasAllFacts =
-        !rows.rule[row].steps().isEmpty() && !lookups.isFolded(row) && !lookups.hasTotals(row);
+        owner.pending().doubts().hasAny() && !lookups.isFolded(row) && !lookups.hasTotals(row);
     int delay = (int) (rows.epoch[row] - rows.anchor[row]);
-    return new Doubts.Basis(delay, hasAllFacts ? facts::hasRowIn : _ -> true);
+    return hasAllFacts ? Relocation.basisOf(delay, rows.rule[row], facts) : new Doubts.Basis(delay);
   }
 
   private void decide(int row, Verdict verdict, String reason) {

@@ -16,9 +16,11 @@ import obligo.language.Formula;
 import obligo.language.Value;
 import obligo.language.Variable;
 import obligo.language.Window;
+import obligo.model.Epochs;
 import obligo.model.EventType;
 import obligo.model.Field;
 import obligo.model.Verdict;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where it matters to a formula on which side an atom's event lies: at the start of each epoch from
@@ -33,22 +35,26 @@ import obligo.model.Verdict;
  * @param sign 1 if an event that is delayed across it can only make the formula truer, -1 if only
  *     falser, else 0
  * @param byAbsence the verdicts that such an event can falsify without being among their matches
- * @param isOfRepeats whether it holds only for such a repeat, which is saved no later than {@code
- *     last}
  */
 record Boundary(
-    Formula.EventAtom atom,
-    long first,
-    long last,
-    int sign,
-    Set<Verdict> byAbsence,
-    boolean isOfRepeats) {
+    Formula.EventAtom atom, long first, long last, int sign, Set<Verdict> byAbsence, Scope scope) {
+  /** When it holds. */
+  sealed interface Scope {
+    record Always() implements Scope {}
+
+    /** Only for such a repeat, which is saved no later than {@code last}. */
+    record OfRepeats() implements Scope {}
+
+    /** Only so many epochs after a match that the instance has bound. */
+    record AfterAMatch(long epochs) implements Scope {}
+  }
+
   private static final Set<Verdict> EITHER = Set.of(Verdict.MET, Verdict.BROKEN);
   private static final Window NOW = new Window(0, 0);
 
   private Boundary(
       Formula.EventAtom atom, long first, long last, int sign, Set<Verdict> byAbsence) {
-    this(atom, first, last, sign, byAbsence, false);
+    this(atom, first, last, sign, byAbsence, new Scope.Always());
   }
 
   /** What is asked of a formula's truths in the epochs of a window. */
@@ -126,6 +132,30 @@ record Boundary(
     };
   }
 
+  /**
+   * The same for an aggregate. It is 0 unless that alone is compared with what no match changes.
+   */
+  private static int signOf(Value.Aggregate aggregate, Formula.Holds holds) {
+    if (holds.aggregates().count() > 1
+        || !(holds.condition() instanceof Condition.Compare(var left, var comparison, var right))) {
+      return 0;
+    }
+    int ofGrowth =
+        left.equals(aggregate)
+            ? signOf(comparison)
+            : right.equals(aggregate) ? -signOf(comparison) : 0;
+    return switch (aggregate) {
+      case Value.NodeCount _ -> 0;
+      case Value.EventCount _ -> ofGrowth;
+      case Value.FieldSummary it ->
+          switch (it.summary()) {
+            case SUM -> it.field().declared().nonNegative() ? ofGrowth : 0;
+            case MAX, DISTINCT -> ofGrowth;
+            case MIN -> -ofGrowth;
+          };
+    };
+  }
+
   /** Whether every count above 0 gives the same truth. */
   private static boolean asksOnlyForAny(Formula.Count count) {
     return switch (count.comparison()) {
@@ -164,6 +194,9 @@ record Boundary(
 
     /** How much later the visited epochs may lie, since they count from a bound event. */
     private long slack;
+
+    /** That event. Null if they count from the instance's epoch. */
+    private @Nullable Variable origin;
 
     private void withSign(int factor, Runnable visit) {
       int outer = sign;
@@ -206,9 +239,10 @@ record Boundary(
         }
         case Formula.Holds holds -> {
           for (Value.Aggregate each : holds.aggregates().toList()) {
-            visitTotal(each.atom(), at, each.window(), 0);
+            int ofAMatch = signOf(each, holds);
+            visitTotal(each.atom(), at, each.window(), ofAMatch);
             if (each.atom() instanceof Formula.EventAtom atom && isChangedByARepeat(each)) {
-              addRepeats(atom, ahead(at, each.window()), 0);
+              addRepeats(atom, ahead(at, each.window()), ofAMatch);
             }
           }
         }
@@ -225,9 +259,12 @@ record Boundary(
     private void visitFrom(Variable event, Formula formula) {
       Window epochs = epochsOf(event);
       long outer = slack;
+      Variable outerOrigin = origin;
       slack = plus(epochs.to(), -epochs.from());
+      origin = event;
       visit(formula, new Window(epochs.from(), epochs.from()), Use.EACH);
       slack = outer;
+      origin = outerOrigin;
     }
 
     /** A late change leaves a gap where it is saved, but its key is wrong from its own epoch on. */
@@ -256,10 +293,27 @@ record Boundary(
       withSign(ofAMatch, () -> visit(atom, ahead(at, window), isOne(at) ? Use.SOME : Use.EACH));
     }
 
+    /**
+     * One end of a plain window. An atom that names a field of the event from which it counts is
+     * unknown unless that event is a saved match, so its window then has no other place.
+     */
+    private void addEnd(Formula.EventAtom atom, long first, int itsSign, Set<Verdict> byAbsence) {
+      Scope scope =
+          origin != null
+                  && !origin.isTrigger()
+                  && first < Epochs.FOREVER
+                  && namesAFieldOf(origin, atom)
+              ? new Scope.AfterAMatch(first - epochsOf(origin).from())
+              : new Scope.Always();
+      found.add(new Boundary(atom, first, plus(first, slack), itsSign, byAbsence, scope));
+    }
+
     private void addRepeats(Formula.EventAtom atom, Window epochs, int ofAMatch) {
       long last = plus(epochs.to(), slack);
       if (last > epochs.from()) {
-        found.add(new Boundary(atom, epochs.from() + 1, last, sign * ofAMatch, Set.of(), true));
+        found.add(
+            new Boundary(
+                atom, epochs.from() + 1, last, sign * ofAMatch, Set.of(), new Scope.OfRepeats()));
       }
     }
 
@@ -268,8 +322,8 @@ record Boundary(
       if (use == Use.EACH || (use == Use.EVERY && !isOne(epochs))) {
         found.add(new Boundary(atom, epochs.from(), latestEnd(epochs), 0, byAbsence));
       } else {
-        found.add(new Boundary(atom, epochs.from(), plus(slack, epochs.from()), sign, Set.of()));
-        found.add(new Boundary(atom, plus(epochs.to(), 1), latestEnd(epochs), -sign, byAbsence));
+        addEnd(atom, epochs.from(), sign, Set.of());
+        addEnd(atom, plus(epochs.to(), 1), -sign, byAbsence);
       }
       for (Window other : orderedAgainst(atom).map(this::epochsOf).toList()) {
         found.add(new Boundary(atom, other.from(), plus(other.to(), 1), 0, byAbsence));
@@ -287,6 +341,12 @@ record Boundary(
               new Condition.Compare(new Value.OwnField(field), it.comparison(), it.right()));
       default -> throw new IllegalArgumentException("A state's key has only equalities: " + test);
     };
+  }
+
+  private static boolean namesAFieldOf(Variable event, Formula.EventAtom atom) {
+    return atom.tests().stream()
+        .flatMap(it -> it instanceof FieldTest.General(var test) ? test.leaves() : Stream.empty())
+        .anyMatch(it -> it instanceof Value.BoundField(var bound, _) && bound.equals(event));
   }
 
   private static boolean readsItsEpoch(Formula formula) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import obligo.formats.AddedTypes;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class LateMatches implements Doubts {
   private static final int FIRST_CHECKPOINT_WITH_THEM = 13;
   private static final int FIRST_HUB_CHECKPOINT_WITH_THEM = 3;
+
+  /** An event that is later than this is taken to have crossed the window of some step. */
+  private static final int MOST_EPOCHS_SEARCHED = 4096;
 
   private record Listed(int node, boolean isSealed) {}
 
@@ -122,12 +126,7 @@ public final class LateMatches implements Doubts {
     }
     Rule rule = pending.rulebook().inForceAt(epoch).ruleSet().rules().get(number);
     for (Boundary each : boundaries.computeIfAbsent(rule, it -> Boundary.allOf(it.formula()))) {
-      Basis ofMatches =
-          each.byAbsence().contains(verdict)
-              ? new Basis(basis.delay(), _ -> true, basis.moved())
-              : basis;
-      if (each.mayProve(verdict)
-          && isCrossed(each, epoch - basis.delay(), epoch, trigger, ofMatches)) {
+      if (each.mayProve(verdict) && isCrossed(each, epoch, trigger, verdict, basis)) {
         return trigger == null
             || LateTriggers.truthInAnyEpoch(rule.formula(), trigger) == Truth.UNKNOWN;
       }
@@ -136,7 +135,10 @@ public final class LateMatches implements Doubts {
   }
 
   private boolean isCrossed(
-      Boundary boundary, long epoch, long saved, @Nullable Event trigger, Basis resting) {
+      Boundary boundary, long saved, @Nullable Event trigger, Verdict verdict, Basis basis) {
+    Basis resting =
+        boundary.byAbsence().contains(verdict) ? new Basis(basis.delay(), basis.moved()) : basis;
+    long epoch = saved - basis.delay();
     long first = Epochs.plus(epoch, boundary.first());
     long last = Epochs.plus(epoch, boundary.last());
     for (Map.Entry<Integer, DelayedEvents> sealed : gossip.known().entrySet()) {
@@ -153,7 +155,7 @@ public final class LateMatches implements Doubts {
                     last,
                     new Matcher(boundary.atom(), trigger),
                     resting,
-                    late -> !boundary.isOfRepeats() || mayBeCountedTwice(late, last),
+                    late -> holdsFor(late, boundary.scope(), first, last, basis),
                     allButOne(epoch, saved, itself)
                         .and(late -> !isSealed || !isMoved(boundary, node, late, resting)))) {
           return true;
@@ -164,8 +166,19 @@ public final class LateMatches implements Doubts {
   }
 
   /** One with no fields stands for events that may be saved in any of its epochs. */
-  private static boolean mayBeCountedTwice(DelayedEvent late, long lastCounted) {
-    return late.mayRepeat() && (late.event() == null || late.saved() <= lastCounted);
+  private static boolean holdsFor(
+      DelayedEvent late, Boundary.Scope scope, long first, long last, Basis basis) {
+    return switch (scope) {
+      case Boundary.Scope.Always _ -> true;
+      case Boundary.Scope.OfRepeats _ ->
+          late.mayRepeat() && (late.event() == null || late.saved() <= last);
+      case Boundary.Scope.AfterAMatch(long epochs) -> {
+        long from = Math.max(first, late.earliest() + 1);
+        long to = Math.min(last, late.saved());
+        yield to - from > MOST_EPOCHS_SEARCHED
+            || LongStream.rangeClosed(from - epochs, to - epochs).anyMatch(basis.mayHaveBoundIn());
+      }
+    };
   }
 
   private static boolean isMoved(Boundary boundary, int node, DelayedEvent late, Basis basis) {

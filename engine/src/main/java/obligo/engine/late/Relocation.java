@@ -23,8 +23,10 @@ import obligo.verdicts.pending.PendingInstances;
  * judged again. Settlers count them where they are saved, but the owner knows both epochs of each.
  *
  * <p>An event moves only if its time is exact and it is known to match or not at both ends. To take
- * it out of a window, the answers must count the matches there. Those that stay are doubted as
- * before. The moved facts must never be folded, since the next answers would be moved again.
+ * it out of a window, the answers must count the matches there. If they only name epochs, and
+ * cannot be asked for again, the one in which it is saved becomes unknown. Those that stay are
+ * doubted as before. The moved facts must never be folded, since the next answers would be moved
+ * again.
  */
 public final class Relocation {
   private static final Relocation NONE = new Relocation(0);
@@ -127,7 +129,9 @@ public final class Relocation {
             return true;
           } else if (leaves == Truth.TRUE && lookup.need().compareTo(Need.COUNTS) < 0) {
             needsCounts = true;
-            return true;
+            if (lookup.need() == Need.ANY) {
+              return true;
+            }
           }
           if (isFirstOfItsSlot && (leaves == Truth.TRUE || joins == Truth.TRUE)) {
             moves.add(new Move(lookup, node, late, leaves == Truth.TRUE, joins == Truth.TRUE));
@@ -169,7 +173,9 @@ public final class Relocation {
     }
     // All leave first, or one might take away another that has joined an epoch with few answers.
     for (Move move : moves) {
-      if (move.leaves) {
+      if (move.leaves && move.lookup.need() == Need.EPOCHS) {
+        facts.forget(move.lookup.slot(), move.late.saved());
+      } else if (move.leaves) {
         int node = move.lookup.need() == Need.NODES ? move.node : Facts.ANY_NODE;
         facts.unmatch(move.lookup.slot(), node, move.late.saved());
       }
@@ -204,8 +210,15 @@ public final class Relocation {
     }
   }
 
+  /** Of a verdict from facts that have all of an instance's matches, where they are saved. */
+  public static Doubts.Basis basisOf(int delay, RulePlan rule, Facts facts) {
+    // Only its facts tell which keys its steps have.
+    return new Doubts.Basis(
+        delay, rule.steps().isEmpty() ? _ -> true : facts::hasRowIn, facts::hasEventIn);
+  }
+
   /** Of a verdict from the facts that it has changed. */
   public Doubts.Basis basis() {
-    return new Doubts.Basis(delay, _ -> true, moved);
+    return new Doubts.Basis(delay, moved);
   }
 }

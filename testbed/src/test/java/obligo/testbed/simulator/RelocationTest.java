@@ -21,9 +21,11 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import obligo.model.Batch;
 import obligo.model.DelayedEvent;
 import obligo.model.Event;
+import obligo.model.Verdict;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -62,6 +64,19 @@ class RelocationTest {
           "some[0,8] c: P at ~ then c.ref > x.ref and eventually[0,4] Q at ~",
           "some[0,8] c: P at ~ then eventually[0,5] leg(id == x.id, after c) at ~");
 
+  private static final List<String> STEPS_AND_SUMMARIES =
+      List.of(
+          "min[-4,6](ref of P at ~) < 2",
+          "2 <= distinct[0,9](ref of P at ~)",
+          "every[0,8] c: P at ~ then eventually[0,9] leg(id == x.id, ref != c.ref) at ~",
+          "some[-4,12] c: P at ~ then not once[1,6] capture(id == x.id, ref >= c.ref) at ~",
+          "some[0,12] c: P at ~ then count[-3,5](capture(id == x.id, ref != c.ref) at ~) == 1",
+          "some[0,12] c: P at ~ then some[1,8] d: capture(id == x.id, ref != c.ref) at ~ then d.ref > 0",
+          "some[0,12] c: P at ~ then some[1,8] d: capture(id == x.id, ref != c.ref) at ~"
+              + " then always[0,5] not leg(id == x.id, ref <= d.ref) at ~",
+          "always[0,3] some[0,8] c: P at ~"
+              + " then eventually[0,9] leg(id == x.id, ref < c.ref or ref == 3) at ~");
+
   @ParameterizedTest
   @CsvSource({"b", "all"})
   void aCaptureFromBeforeItsSaleHidesNoOther(String place) {
@@ -78,6 +93,87 @@ class RelocationTest {
     nodes.seal(B, events(CAPTURE, 2, 3));
     nodes.idle(30);
     assertThat(nodes.named).containsExactly("r 0 " + MET, "r 1 " + MET, "r 2 " + BROKEN);
+  }
+
+  /** The capture happens in epoch 20, and is saved in epoch 30. */
+  @ParameterizedTest
+  @CsvSource({"b, 25, MET", "all, 25, MET", "b, 15, BROKEN", "all, 15, BROKEN"})
+  void aStoredInstanceTakesALateEventInItsOwnOrder(String place, int legAt, Verdict right) {
+    var nodes =
+        cluster(
+            ("rule r on x: auth at a expect (eventually[0,1d] leg(id == 9) at c)"
+                    + " and ((not leg(id == x.id) at c) until[0,1d] capture(id == x.id) at %s"
+                    + " or always[0,40] not leg(id == 9) at c)")
+                .formatted(place),
+            3);
+    nodes.seal(A, events(AUTH, 1, 2));
+    nodes.idle(legAt - 1);
+    nodes.seal(C, events(LEG, 1, 2));
+    nodes.idle(29 - legAt);
+    nodes.end(B, LateMatchesTest.late(Batch.sealed(30, events(CAPTURE, 1, 2)), 1, 10));
+    nodes.idle(5);
+    nodes.seal(C, events(LEG, 9, 10));
+    nodes.idle(30);
+    assertThat(nodes.verdicts).containsExactly(right);
+  }
+
+  /** The capture is in epoch 10, so its step's window is from 10 to 30. The leg is saved late. */
+  @ParameterizedTest
+  @CsvSource({
+    "12, 30, MET",
+    "9, 12, UNDECIDED",
+    "30, 31, UNDECIDED",
+    "31, 35, BROKEN",
+    "10, 11, MET"
+  })
+  void aLateStepCountsUnlessItCrossesAnEndOfItsOwnWindow(int own, int saved, Verdict wanted) {
+    for (long storedAtAge : List.of(3L, NEVER)) {
+      var nodes =
+          cluster(
+              "rule r on x: auth at a expect some[0,40] c: capture(id == x.id) at b"
+                  + " then eventually[0,20] leg(ref == c.ref) at c",
+              storedAtAge);
+      nodes.seal(A, events(AUTH, 1, 2));
+      nodes.idle(9);
+      nodes.seal(B, events(CAPTURE, 1, 2));
+      nodes.idle(saved - 11);
+      nodes.end(C, LateMatchesTest.late(Batch.sealed(saved, events(LEG, 1, 2)), 1, saved - own));
+      nodes.idle(70);
+      assertThat(nodes.verdicts).as("stored at %d", storedAtAge).containsExactly(wanted);
+    }
+  }
+
+  /** A payment of 2 from before the window is saved inside it, where another of 3 belongs. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          sum[0,20](%s) <= 5     ; MET
+          x.id + 4 >= sum[0,20](%s) ; MET
+          sum[0,20](%s) > 5      ; BROKEN
+          max[0,20](%s) <= 3     ; MET
+          min[0,20](%s) >= 2     ; MET
+          distinct[0,20](%s) < 3 ; MET
+          sum[0,20](%s) <= 4     ; UNDECIDED
+          min[0,20](%s) >= 3     ; UNDECIDED
+          sum[0,20](%s) == 5     ; UNDECIDED
+          """)
+  void aLimitThatHoldsWithAnEventTooManyHoldsWithoutIt(String formula, Verdict wanted) {
+    var nodes =
+        cluster(
+            "event payment(amount: int >= 0)\nrule r on x: auth at a expect "
+                + formula.formatted("amount of payment at b"),
+            NEVER);
+    nodes.idle(20);
+    nodes.seal(A, events(AUTH, 1, 2));
+    List<Event> payments =
+        LongStream.of(2, 3)
+            .mapToObj(it -> new Event(LEG + 1, new long[] {it}, Event.NO_TEXTS))
+            .toList();
+    nodes.end(B, LateMatchesTest.late(Batch.sealed(nodes.epoch, payments), 1, 10));
+    nodes.idle(40);
+    assertThat(nodes.verdicts).containsExactly(wanted);
   }
 
   @Test
@@ -121,11 +217,21 @@ class RelocationTest {
   /** Odd seeds use the store, which cannot count again what it has asked. Half have failovers. */
   @Test
   void inRandomCasesEachVerdictIsThatOfTheSortedEvents() {
+    assertThat(decidedShare(ALWAYS_DECIDED, OTHERS)).isGreaterThan(2.0 / 3);
+  }
+
+  @Test
+  void soItIsWithStepsThatNameTheirMatches() {
+    assertThat(decidedShare(List.of(), STEPS_AND_SUMMARIES)).isGreaterThan(0.5);
+  }
+
+  /** Fails if any verdict but undecided differs. */
+  private static double decidedShare(List<String> alwaysDecided, List<String> others) {
     long decided = 0;
     long all = 0;
     for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
       var random = new Random(seed * 7919L);
-      String rules = rules(random);
+      String rules = rules(alwaysDecided, others, random);
       List<List<DelayedEvent>> saved = eventsByNode(random);
       boolean stores = seed % 2 == 1;
       Map<String, String> got =
@@ -141,13 +247,13 @@ class RelocationTest {
       decided += got.size();
       assertThat(truth).as("seed %d:%n%s", seed, rules).containsAllEntriesOf(got);
     }
-    assertThat(decided).isGreaterThan(all * 2 / 3);
+    return (double) decided / all;
   }
 
   /** No verdict can come before every late event has. */
-  private static String rules(Random random) {
+  private static String rules(List<String> alwaysDecided, List<String> others, Random random) {
     var text = new StringBuilder();
-    Map.of("d", ALWAYS_DECIDED, "o", OTHERS).entrySet().stream()
+    Map.of("d", alwaysDecided, "o", others).entrySet().stream()
         .sorted(Map.Entry.comparingByKey())
         .forEach(
             kind -> {

@@ -17,17 +17,23 @@ public interface Doubts {
    *
    * @param delay its windows count from so many epochs earlier, since its trigger came late
    * @param mayHaveMatchIn false of an epoch if it has counted no event there
+   * @param mayHaveBoundIn false of an epoch if it has bound no event there
    * @param moved the late events that it has counted in their own epochs
    */
-  record Basis(int delay, LongPredicate mayHaveMatchIn, Set<Moved> moved) {
+  record Basis(
+      int delay, LongPredicate mayHaveMatchIn, LongPredicate mayHaveBoundIn, Set<Moved> moved) {
     public static final Basis USUAL = new Basis(0);
 
     public Basis(int delay) {
-      this(delay, _ -> true);
+      this(delay, Set.of());
     }
 
-    public Basis(int delay, LongPredicate mayHaveMatchIn) {
-      this(delay, mayHaveMatchIn, Set.of());
+    public Basis(int delay, Set<Moved> moved) {
+      this(delay, _ -> true, _ -> true, moved);
+    }
+
+    public Basis(int delay, LongPredicate mayHaveMatchIn, LongPredicate mayHaveBoundIn) {
+      this(delay, mayHaveMatchIn, mayHaveBoundIn, Set.of());
     }
   }
 

@@ -156,7 +156,9 @@ final class Judge {
     Forecast forecast =
         withLateEvents(instance, evaluator.forecast(instance.formula(), epoch, facts));
     Verdict verdict = forecast.verdict();
-    if (forecast.isProved()) {
+    if (forecast.isProved() && verdict == Verdict.UNDECIDED && moved != null) {
+      return decision(instance, verdict, Doubts.REASON);
+    } else if (forecast.isProved()) {
       return decision(
           instance,
           verdict,
@@ -188,13 +190,15 @@ final class Judge {
   }
 
   private Decision decision(StoredInstance instance, Verdict verdict, String reason) {
-    boolean hasAllFacts = !instance.rule.steps().isEmpty() && instance.residual == null;
+    boolean hasAllFacts = instance.residual == null;
     return new Decision(
         verdict,
         new Evidence(instance.trigger(), reason, instance.delay),
         moved != null
             ? moved
-            : new Doubts.Basis(instance.delay, hasAllFacts ? facts::hasRowIn : _ -> true));
+            : hasAllFacts
+                ? Relocation.basisOf(instance.delay, instance.rule, facts)
+                : new Doubts.Basis(instance.delay));
   }
 
   /** What is left to prove, unless it is about to get its verdict. This changes no row. */
