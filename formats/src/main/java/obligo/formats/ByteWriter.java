@@ -50,6 +50,13 @@ public final class ByteWriter {
     writeVarint(Zigzag.encode(value));
   }
 
+  /** Four bytes, high first. */
+  public void writeInt(int value) {
+    reserve(Long.BYTES);
+    LONGS.set(bytes, size, (long) value << Integer.SIZE);
+    size += Integer.BYTES;
+  }
+
   /** Eight bytes, high first. */
   public void writeLong(long value) {
     reserve(Long.BYTES);
@@ -81,7 +88,13 @@ public final class ByteWriter {
    */
   public void writeText(String text) {
     writeVarint(text.length());
-    for (int i = 0; i < text.length(); i++) {
+    reserve(text.length());
+    int ascii = 0;
+    for (; ascii < text.length() && text.charAt(ascii) < 0x80; ascii++) {
+      bytes[size + ascii] = (byte) text.charAt(ascii);
+    }
+    size += ascii;
+    for (int i = ascii; i < text.length(); i++) {
       writeVarint(text.charAt(i));
     }
   }

@@ -120,7 +120,7 @@ public final class EventJson {
   /** An event of a given type, from the object that the parser has just begun. */
   public Event readFields(EventType type, JsonParser in) {
     var draft = new Draft(type);
-    readInside(draft.tree.root(), in, draft);
+    readInside(draft.tree.root(), in, draft::accept);
     return draft.event.build();
   }
 
@@ -147,25 +147,47 @@ public final class EventJson {
       }
     }
     for (String name = nextMember(in); name != null; name = nextMember(in)) {
-      readMember(draft.tree.root(), name, in, draft);
+      draft.read(name, in);
     }
     return draft.event.build();
   }
 
+  /** For a caller that goes through the object of the fields itself. */
+  public Draft draft(EventType type) {
+    return new Draft(type);
+  }
+
+  /** Whether a member of that name holds a field of any type, or leads to one. */
+  public boolean mayHoldFields(String name) {
+    return ofAnyType.root().inner().containsKey(name);
+  }
+
   /** An event whose members are still arriving. */
-  private final class Draft implements BiConsumer<Member, Object> {
-    final EventBuilder event;
-    final MemberTree tree;
+  public final class Draft {
+    private final EventBuilder event;
+    private final MemberTree tree;
     private final boolean[] seen;
 
-    Draft(EventType type) {
+    private Draft(EventType type) {
       event = new EventBuilder(type, vocabulary.topology());
       tree = trees.get(type.id());
       seen = new boolean[tree.size()];
     }
 
-    @Override
-    public void accept(Member member, Object value) {
+    public boolean needs(String name) {
+      return tree.root().inner().containsKey(name);
+    }
+
+    /** Reads the value of that member, which the parser has just begun. */
+    public void read(String name, JsonParser in) {
+      readMember(tree.root(), name, in, this::accept);
+    }
+
+    public Event build() {
+      return event.build();
+    }
+
+    private void accept(Member member, Object value) {
       if (seen[member.number()]) {
         throw event.bad(member.path(), "is given twice");
       }

@@ -255,11 +255,12 @@ public final class Batcher {
     SortedMap<Long, Content> ifRestated = new TreeMap<>();
     List<SourceRecord> unplaced = new ArrayList<>();
     boolean isByArrival = happensOnArrival(writer);
+    Predicate<SourceRecord.Id> isFresh = freshIds::containsKey;
     long repeated = 0;
     long passedOver = 0;
     for (SourceRecord record : records) {
       if (isSaved.test(record)
-          || record.idsOfOriginals().stream().anyMatch(freshIds::containsKey)
+          || record.hasAnOriginalThat(isFresh)
           || (expired != null && expired.hasAnOriginalOf(record))) {
         repeated += record.flaw() == null ? 1 : 0;
         if (expired != null && record.id() != null && needsRenewal(record.id(), stampMs)) {
@@ -271,7 +272,9 @@ public final class Batcher {
         continue;
       } else if (record.id() != null) {
         freshIds.put(record.id(), record.earlierIds().members());
-        record.earlierIds().toSave().forEach(mark -> freshIds.put(mark, MemberDigests.NONE));
+        for (SourceRecord.Id mark : record.earlierIds().toSave()) {
+          freshIds.put(mark, MemberDigests.NONE);
+        }
       }
       if (record.matters()) {
         onFresh.accept(record);

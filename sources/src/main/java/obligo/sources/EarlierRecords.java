@@ -45,6 +45,7 @@ final class EarlierRecords {
   /** The test holds only for these records, and until the next entry is added. */
   Predicate<SourceRecord> repeatsAmong(List<SourceRecord> records) {
     var found = new Found(records, null);
+    inHeap.prefetch(records);
     if (!spilled.isEmpty() && !records.isEmpty()) {
       spilled.readAll(found::add);
     }
@@ -107,17 +108,19 @@ final class EarlierRecords {
     }
 
     private boolean isRepeat(SourceRecord record) {
-      return repeatsOneOf(id -> inHeap.contains(id) || has(id), record);
+      return (!ids.isEmpty()
+              || record.id() == null
+              || !record.earlierIds().ids().isEmpty()
+              || inHeap.mayContain(record.id()))
+          && repeatsOneOf(id -> inHeap.contains(id) || has(id), record);
     }
 
     private boolean repeatsOneOf(Predicate<SourceRecord.Id> saved, SourceRecord record) {
-      for (SourceRecord.Id id : record.idsOfOriginals()) {
-        MemberDigests.Undeclared its = members.get(id);
-        if (saved.test(id) && (its == null || !record.earlierIds().differsFrom(id, its))) {
-          return true;
-        }
-      }
-      return false;
+      return record.hasAnOriginalThat(
+          id ->
+              saved.test(id)
+                  && (!members.containsKey(id)
+                      || !record.earlierIds().differsFrom(id, members.get(id))));
     }
   }
 }

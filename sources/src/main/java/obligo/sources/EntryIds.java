@@ -29,18 +29,27 @@ record EntryIds(byte[] members, boolean hasPaths, long stampMs, List<SourceRecor
 
   private static final long HAS_PATHS_AND_VALUES = Long.MAX_VALUE - 1;
 
+  @SuppressWarnings(
+      "ReferenceEquality") // Records of one form share their paths, which spares a search.
   static EntryIds of(long stampMs, Map<SourceRecord.Id, MemberDigests> fresh) {
     var members = new ByteWriter();
     Map<IntBuffer, Integer> numbers = new HashMap<>();
+    IntBuffer lastPaths = null;
+    int number = 0;
     for (MemberDigests each : fresh.values()) {
       IntBuffer paths = Objects.requireNonNull(each.undeclared().paths());
       int known = numbers.size();
-      members.writeVarint(numbers.computeIfAbsent(paths, _ -> known));
+      if (paths != lastPaths) {
+        number = numbers.computeIfAbsent(paths, _ -> known);
+        lastPaths = paths;
+      }
+      members.writeVarint(number);
       if (numbers.size() > known) {
         members.writeBytes(bytesOf(paths));
       }
-      byte[] values = bytesOf(IntBuffer.wrap(each.undeclared().values()));
-      members.writeRaw(values, 0, values.length);
+      for (int value : each.undeclared().values()) {
+        members.writeInt(value);
+      }
     }
     return new EntryIds(members.toByteArray(), true, stampMs, List.copyOf(fresh.keySet()));
   }

@@ -76,7 +76,11 @@ public final class LiveSource {
 
     /** The greatest time in its records, or 0. */
     long newestMs() {
-      return records.stream().mapToLong(SourceRecord::timeMs).max().orElse(0);
+      long newestNs = 0;
+      for (SourceRecord record : records) {
+        newestNs = Math.max(newestNs, record.timeNs());
+      }
+      return Timestamps.toMs(newestNs);
     }
   }
 

@@ -9,6 +9,7 @@ import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
@@ -55,7 +56,27 @@ final class MemberDigester {
     }
   }
 
+  /**
+   * The paths of a record's members, which the next of its type mostly has too.
+   *
+   * @param places for each, its place among the added fields, as {@link Fields} gives it
+   * @param undeclared the paths of those that are no fields
+   */
+  private record Form(int[] paths, int[] places, IntBuffer undeclared) {
+    static final int NO_FIELD = Integer.MIN_VALUE;
+
+    boolean isThatOf(int[] members, int used) {
+      boolean isAlike = used == paths.length * INTS_OF_A_MEMBER;
+      for (int member = 0; isAlike && member < paths.length; member++) {
+        isAlike = paths[member] == members[member * INTS_OF_A_MEMBER];
+      }
+      return isAlike;
+    }
+  }
+
   private final byte[] text;
+  private final int textFrom;
+  private final IdentityHashMap<Fields, Form> forms = new IdentityHashMap<>(2);
   private final LongConsumer memory;
   private final Map<IntBuffer, IntBuffer> sharedPaths = new HashMap<>();
 
@@ -67,6 +88,7 @@ final class MemberDigester {
   /** {@code memory} is told of the heap that it takes, and may throw. */
   MemberDigester(byte[] text, LongConsumer memory) {
     this.text = text;
+    textFrom = ByteOrderMark.lengthIn(text);
     this.memory = memory;
   }
 
@@ -80,7 +102,7 @@ final class MemberDigester {
 
   /** Adds the string, number or boolean that a parser of the text has just begun. */
   void add(int path, JsonParser in) {
-    int from = ByteOrderMark.lengthIn(text) + (int) in.currentTokenLocation().getByteOffset();
+    int from = textFrom + (int) in.currentTokenLocation().getByteOffset();
     if (in.currentToken() == JsonToken.VALUE_STRING) {
       addString(path, from + 1, in);
       return;
@@ -99,6 +121,19 @@ final class MemberDigester {
 
   /** It is decoded only if a field could hold it, since payload may be too long for the parser. */
   private void addString(int path, int from, JsonParser in) {
+    int end = from;
+    while (end < text.length && text[end] != '"' && text[end] != '\\') {
+      end++;
+    }
+    if (end == text.length || text[end] == '"') {
+      int spelling = digest(path, text, from, end);
+      add(path, spelling, spelling);
+    } else {
+      addEscapedString(path, from, in);
+    }
+  }
+
+  private void addEscapedString(int path, int from, JsonParser in) {
     boolean hasEscapes = false;
     int characters = 0;
     int end = from;
@@ -134,23 +169,39 @@ final class MemberDigester {
 
   /** Those of the present record, whose type has these fields. */
   MemberDigests digests(Fields fields) {
-    List<Added> added = new ArrayList<>(fields.allAbsent);
-    int[] paths = new int[used / INTS_OF_A_MEMBER];
-    int[] values = new int[paths.length];
+    Form form = forms.get(fields);
+    if (form == null || !form.isThatOf(members, used)) {
+      form = formOf(fields);
+      forms.put(fields, form);
+    }
+    int[] values = new int[form.undeclared.limit()];
+    List<Added> added = fields.allAbsent.isEmpty() ? List.of() : new ArrayList<>(fields.allAbsent);
     int count = 0;
-    for (int at = 0; at < used; at += INTS_OF_A_MEMBER) {
-      Integer place = fields.placeAmongAdded.get(members[at]);
-      if (place == null) {
-        paths[count] = members[at];
+    for (int member = 0; member < form.places.length; member++) {
+      int at = member * INTS_OF_A_MEMBER;
+      if (form.places[member] == Form.NO_FIELD) {
         values[count++] = members[at + 1];
-      } else if (place >= 0) {
-        added.set(place, new Added(members[at], members[at + 1], members[at + 2]));
+      } else if (form.places[member] >= 0) {
+        added.set(form.places[member], new Added(members[at], members[at + 1], members[at + 2]));
       }
     }
     return new MemberDigests(
-        new MemberDigests.Undeclared(
-            shared(IntBuffer.wrap(paths, 0, count)), Arrays.copyOf(values, count)),
-        List.copyOf(added));
+        new MemberDigests.Undeclared(form.undeclared, values), List.copyOf(added));
+  }
+
+  private Form formOf(Fields fields) {
+    int[] paths = new int[used / INTS_OF_A_MEMBER];
+    int[] places = new int[paths.length];
+    int[] undeclared = new int[paths.length];
+    int count = 0;
+    for (int member = 0; member < paths.length; member++) {
+      paths[member] = members[member * INTS_OF_A_MEMBER];
+      places[member] = fields.placeAmongAdded.getOrDefault(paths[member], Form.NO_FIELD);
+      if (places[member] == Form.NO_FIELD) {
+        undeclared[count++] = paths[member];
+      }
+    }
+    return new Form(paths, places, shared(IntBuffer.wrap(undeclared, 0, count)));
   }
 
   private IntBuffer shared(IntBuffer paths) {

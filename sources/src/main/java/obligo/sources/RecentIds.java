@@ -30,6 +30,9 @@ final class RecentIds {
 
   private int lastTidied;
 
+  @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
+  private long prefetched;
+
   RecentIds(long keptMs) {
     keptSeconds = Math.ceilDiv(keptMs, 1000);
     Arrays.setAll(tables, _ -> new Table());
@@ -62,6 +65,24 @@ final class RecentIds {
 
   boolean contains(SourceRecord.Id id) {
     return isKept(lowAndSecondOf(id));
+  }
+
+  /** False only if it has neither this id nor that of a fuller record, which takes one search. */
+  boolean mayContain(SourceRecord.Id id) {
+    return tableOf(id.high()).hasAnyWith(id.high());
+  }
+
+  /**
+   * Brings their slots into the processor's cache. These loads overlap, whereas each search waits
+   * for memory by itself.
+   */
+  void prefetch(List<SourceRecord> records) {
+    long sum = 0;
+    for (SourceRecord record : records) {
+      SourceRecord.Id id = record.id();
+      sum += id == null ? 0 : tableOf(id.high()).sumOfFirstLines(id.high());
+    }
+    prefetched = sum;
   }
 
   /** To the second, of an id that it contains. */
@@ -113,6 +134,7 @@ final class RecentIds {
   /** Open addressing. A slot is two words: an id's high bits, and its low bits with its second. */
   private final class Table {
     private static final int LEAST_SLOTS = 4;
+    private static final int WORDS_OF_A_CACHE_LINE = 8;
     private static final int PERCENT_FULL_AT_FIRST = 65;
     private static final int PERCENT_FULL_AT_MOST = 85;
 
@@ -121,11 +143,28 @@ final class RecentIds {
 
     /** Where that id is, or else the free slot where it belongs. */
     int find(long high, int low) {
-      int at = 2 * (int) Math.unsignedMultiplyHigh(high, slots.length / 2);
+      int at = homeOf(high);
       while (slots[at + 1] != 0 && (slots[at] != high || (int) (slots[at + 1] >>> 32) != low)) {
         at = at + 2 == slots.length ? 0 : at + 2;
       }
       return at;
+    }
+
+    private int homeOf(long high) {
+      return 2 * (int) Math.unsignedMultiplyHigh(high, slots.length / 2);
+    }
+
+    boolean hasAnyWith(long high) {
+      int at = homeOf(high);
+      while (slots[at + 1] != 0 && slots[at] != high) {
+        at = at + 2 == slots.length ? 0 : at + 2;
+      }
+      return slots[at + 1] != 0;
+    }
+
+    long sumOfFirstLines(long high) {
+      int at = homeOf(high);
+      return slots[at] + slots[Math.min(at + WORDS_OF_A_CACHE_LINE, slots.length - 1)];
     }
 
     void add(long high, long lowAndSecond) {

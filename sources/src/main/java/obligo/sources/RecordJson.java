@@ -26,6 +26,8 @@ public final class RecordJson {
   /** After so many, the rest of a refused body counts as unread. */
   private static final int MOST_BAD_LINES = 8;
 
+  private static final int STRIDE_BYTES = 1024;
+
   private final RecordMaker maker;
   private final TypedDecoder.Plan typed;
 
@@ -99,15 +101,20 @@ public final class RecordJson {
   }
 
   /**
-   * A bound on what a parser must buffer: no string or number spans a quote that is not escaped.
+   * A bound on what a parser must buffer: no string or number spans a quote that is not escaped. It
+   * looks for only one such quote in each stride, since to find all costs half as much as parsing.
    */
   private static int longestToken(byte[] body) {
     int longest = 0;
     int start = 0;
-    for (int at = 0; at < body.length; at += body[at] == '\\' ? 2 : 1) {
-      if (body[at] == '"') {
+    int at = STRIDE_BYTES;
+    while (at < body.length) {
+      if (body[at] == '"' && body[at - 1] != '\\') {
         longest = Math.max(longest, at - start);
         start = at;
+        at += STRIDE_BYTES;
+      } else {
+        at++;
       }
     }
     return Math.max(longest, body.length - start);
@@ -195,7 +202,7 @@ public final class RecordJson {
     JsonRecords.Decoder decoder =
         mapped != null
             ? new MappedDecoder(mapped, in, nowMs)
-            : new TypedDecoder(typed, in, text.get(), members, nowMs);
+            : new TypedDecoder(typed, in, text, members, nowMs);
     return new JsonRecords(maker, in, decoder, linesBefore, nowMs);
   }
 }

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import obligo.model.Event;
 import org.jspecify.annotations.Nullable;
 
@@ -109,12 +110,27 @@ public record SourceRecord(
     return all;
   }
 
+  /** Whether any of {@link #idsOfOriginals} passes, with no list made. */
+  boolean hasAnOriginalThat(Predicate<Id> passes) {
+    if (id == null) {
+      return false;
+    }
+    List<Id> earlier = earlierIds.ids();
+    for (int at = 0; at < earlier.size(); at++) {
+      if (passes.test(earlier.get(at))) {
+        return true;
+      }
+    }
+    return passes.test(id) || passes.test(id.ofAFullerRecord());
+  }
+
   /** The least of their times and of another. */
   static long oldestMs(List<SourceRecord> records, long atMostMs) {
-    return records.stream()
-        .mapToLong(SourceRecord::timeMs)
-        .filter(timeMs -> timeMs > 0)
-        .reduce(atMostMs, Math::min);
+    long oldestMs = atMostMs;
+    for (SourceRecord record : records) {
+      oldestMs = record.timeMs() > 0 ? Math.min(oldestMs, record.timeMs()) : oldestMs;
+    }
+    return oldestMs;
   }
 
   /** The same record, as one that is sent again on purpose for the restatement of that time. */

@@ -57,14 +57,23 @@ final class Timestamps {
   /** An earlier time is a mistaken unit, or a clock that was never set. */
   private static final long EARLIEST_NS = TimeUnit.DAYS.toNanos(365);
 
+  private static final int SECONDS_AT = "2030-01-31T14:00:".length();
+
   /** A whole second, with what its times have before and after their fractions. */
-  private record Second(String head, String zone, long ns) {}
+  private record Second(String head, String zone, long ns) {
+    boolean isAround(int from, int to, String text) {
+      return head.length() == from
+          && zone.length() == text.length() - to
+          && text.startsWith(head)
+          && text.endsWith(zone);
+    }
+  }
 
   private final @Nullable TimeUnit unit;
   private final @Nullable ZoneId localZone;
 
-  /** Threads may race for it, since any that they find there is right. */
-  private @Nullable Second last;
+  /** By their seconds, as records come out of order. Threads may race, since any there is right. */
+  private final @Nullable Second[] recent = new Second[64];
 
   /** For Unix time in a unit, or ISO 8601 if there is none. Threads may share an instance. */
   Timestamps(@Nullable TimeUnit unit) {
@@ -111,11 +120,14 @@ final class Timestamps {
     for (long scale = 100_000_000; from > 0 && scale > 0 && isDigitAt(text, to); scale /= 10) {
       fractionNs += scale * (text.charAt(to++) - '0');
     }
-    String head = text.substring(0, from);
-    String zone = text.substring(to);
-    Second second = last;
-    if (second == null || !second.head.equals(head) || !second.zone.equals(zone)) {
-      last = second = new Second(head, zone, anyIso(text) - fractionNs);
+    int slot =
+        text.length() > SECONDS_AT + 1
+            ? (10 * text.charAt(SECONDS_AT) + text.charAt(SECONDS_AT + 1)) % recent.length
+            : 0;
+    Second second = recent[slot];
+    if (second == null || !second.isAround(from, to, text)) {
+      second = new Second(text.substring(0, from), text.substring(to), anyIso(text) - fractionNs);
+      recent[slot] = second;
     }
     return second.ns + fractionNs;
   }
@@ -161,7 +173,13 @@ final class Timestamps {
   }
 
   private static long unix(String text, TimeUnit unit) {
-    if (!NUMBER.matcher(text).matches()) {
+    int digits = 0;
+    while (isDigitAt(text, digits)) {
+      digits++;
+    }
+    if (digits == text.length() && digits > 0 && digits < 19) {
+      return Math.multiplyExact(Long.parseLong(text), unit.toNanos(1));
+    } else if (!NUMBER.matcher(text).matches()) {
       throw new BadInput(
           "must be a number, since the source has a \"unit\", but is " + Json.quote(text));
     }

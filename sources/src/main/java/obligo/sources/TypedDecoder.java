@@ -2,11 +2,17 @@ package obligo.sources;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.Supplier;
+import obligo.formats.EventJson;
 import obligo.model.BadInput;
 import obligo.model.Event;
 import obligo.model.EventType;
@@ -18,9 +24,9 @@ import tools.jackson.core.JsonToken;
 /**
  * Decodes JSON objects that name their own types.
  *
- * <p>A record's fields may come before its type, and no tree is built. So two parsers go through
- * the same input: the first finds the type, the time and the id, and the second then reads the
- * fields.
+ * <p>One parser finds the type, the time and the id, and reads the fields on its way if it can. But
+ * those may come before the type, and no tree is built. So a second parser catches up to read them
+ * then. It also does so if a field is bad, and it is the one that says why.
  */
 final class TypedDecoder implements JsonRecords.Decoder {
   private static final int TYPE = 0;
@@ -44,6 +50,7 @@ final class TypedDecoder implements JsonRecords.Decoder {
     private final RecordMaker maker;
     private final Step root = new Step();
     private final Step fields;
+    private final Set<Step> toFields = Collections.newSetFromMap(new IdentityHashMap<>());
 
     Plan(RecordMaker maker) {
       this.maker = maker;
@@ -55,6 +62,9 @@ final class TypedDecoder implements JsonRecords.Decoder {
         add(ID + at, shape.idPointers().get(at));
       }
       fields = stepAt(shape.fields());
+      for (JsonPointer rest = shape.fields(); !rest.matches(); rest = rest.head()) {
+        toFields.add(stepAt(rest));
+      }
     }
 
     private void add(int part, @Nullable JsonPointer pointer) {
@@ -75,27 +85,40 @@ final class TypedDecoder implements JsonRecords.Decoder {
   private final Plan plan;
   private final RecordMaker maker;
   private final JsonParser ahead;
-  private final JsonParser behind;
+  private final Supplier<JsonParser> text;
   private final long nowMs;
   private final @Nullable String[] found;
 
   /** Null unless fields tell records apart. No field is added during a file. */
   private final @Nullable MemberDigester members;
 
-  /** That of the last record, of which the second parser may have left the rest unread. */
+  private @Nullable JsonParser behind;
+
+  /** That of the last record that the second parser began, and may have left unfinished. */
   private int depthBehind = 1;
+
+  /** How many records it has yet to begin, with the present one. */
+  private long recordsBehind;
+
+  /** The present record's fields so far. Null if the first parser has met none, or has given up. */
+  private EventJson.@Nullable Draft draft;
+
+  private boolean hasGivenUp;
+
+  /** With more than the pointer to the fields has, a member on the way is given twice. */
+  private int stepsToFields;
 
   TypedDecoder(
       Plan plan,
       JsonParser ahead,
-      JsonParser behind,
+      Supplier<JsonParser> text,
       @Nullable MemberDigester members,
       long nowMs) {
     this.plan = plan;
     this.maker = plan.maker;
     this.members = members;
     this.ahead = ahead;
-    this.behind = behind;
+    this.text = text;
     this.nowMs = nowMs;
     found = new String[ID + maker.shape().idPointers().size()];
   }
@@ -103,11 +126,10 @@ final class TypedDecoder implements JsonRecords.Decoder {
   @Override
   public List<SourceRecord> decode() {
     Arrays.fill(found, null);
-    JsonRecords.leave(depthBehind, behind);
-    while (behind.nextToken() != JsonToken.START_OBJECT) {
-      // The first parser has been here, and has dealt with whatever is no object.
-    }
-    depthBehind = behind.streamReadContext().getNestingDepth();
+    recordsBehind++;
+    draft = null;
+    hasGivenUp = false;
+    stepsToFields = 0;
     if (members != null) {
       members.beginRecord();
     }
@@ -119,9 +141,56 @@ final class TypedDecoder implements JsonRecords.Decoder {
                 found[TIME],
                 Arrays.asList(found).subList(ID, found.length),
                 found[NODE]),
-            type -> readFields(type, maker.shape().fields()),
+            this::event,
             members,
             nowMs));
+  }
+
+  private Event event(EventType type) {
+    return draft != null ? draft.build() : readFields(caughtUp(), type, maker.shape().fields());
+  }
+
+  /** The second parser, at the start of the present record. */
+  private JsonParser caughtUp() {
+    JsonParser in = behind != null ? behind : text.get();
+    behind = in;
+    for (; recordsBehind > 0; recordsBehind--) {
+      JsonRecords.leave(depthBehind, in);
+      while (in.nextToken() != JsonToken.START_OBJECT) {
+        // The first parser has been here, and has dealt with whatever is no object.
+      }
+      depthBehind = in.streamReadContext().getNestingDepth();
+    }
+    return in;
+  }
+
+  /** Is shown each member of the object of the fields, before the first parser goes past it. */
+  private void readIfAField(String name) {
+    if (draft == null && !hasGivenUp && maker.events().mayHoldFields(name)) {
+      draft =
+          Optional.ofNullable(found[TYPE])
+              .flatMap(maker::typeCalled)
+              .map(maker.events()::draft)
+              .orElse(null);
+      hasGivenUp = draft == null;
+    }
+    if (draft == null || !draft.needs(name)) {
+      return;
+    } else if (ahead.currentToken().isStructStart()) {
+      giveUp();
+      return;
+    }
+    try {
+      draft.read(name, ahead);
+    } catch (BadInput _) {
+      // The record's time must still be found. The second parser will meet this flaw again.
+      giveUp();
+    }
+  }
+
+  private void giveUp() {
+    draft = null;
+    hasGivenUp = true;
   }
 
   @Override
@@ -154,6 +223,13 @@ final class TypedDecoder implements JsonRecords.Decoder {
           step == plan.fields && members != null ? OptionalInt.of(MemberDigester.ROOT) : path;
       for (String key = nextKey(ahead); key != null; key = nextKey(ahead)) {
         Step next = step.next.getOrDefault(key, NOWHERE);
+        if (next != NOWHERE
+            && plan.toFields.contains(next)
+            && ++stepsToFields > plan.toFields.size()) {
+          giveUp();
+        } else if (step == plan.fields && token == JsonToken.START_OBJECT) {
+          readIfAField(key);
+        }
         if (outer.isPresent() && token == JsonToken.START_OBJECT) {
           findParts(next, OptionalInt.of(MemberDigester.path(outer.getAsInt(), key)));
         } else if (next == NOWHERE) {
@@ -174,7 +250,7 @@ final class TypedDecoder implements JsonRecords.Decoder {
   }
 
   /** Goes through the value that the second parser has just begun. */
-  private Event readFields(EventType type, JsonPointer rest) {
+  private Event readFields(JsonParser behind, EventType type, JsonPointer rest) {
     Event event = null;
     if (rest.matches() && behind.currentToken() == JsonToken.START_OBJECT) {
       event = maker.events().readFields(type, behind);
@@ -183,7 +259,7 @@ final class TypedDecoder implements JsonRecords.Decoder {
         if (!key.equals(rest.getMatchingProperty())) {
           behind.skipChildren();
         } else if (event == null) {
-          event = readFields(type, rest.tail());
+          event = readFields(behind, type, rest.tail());
         } else {
           throw new BadInput(JsonRecords.pathOf(behind) + " is given twice");
         }
@@ -224,6 +300,8 @@ final class TypedDecoder implements JsonRecords.Decoder {
 
   @Override
   public void close() {
-    behind.close();
+    if (behind != null) {
+      behind.close();
+    }
   }
 }

@@ -1,11 +1,17 @@
 package obligo.sources;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import obligo.formats.JsonLines;
 import obligo.model.BadInput;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -46,6 +52,54 @@ class RecordJsonTest {
             "noise null false",
             "ping Event3[][] false",
             "opened Event1[2][] true");
+  }
+
+  /** Some are read in one pass, and for the others a second parser must catch up. */
+  @Test
+  void aRecordIsReadAlikeWhereverItsTypeStandsAndWhateverCameBefore() {
+    Source source = Shop.source("'time': 'arrival', 'id': '/uid'");
+    var random = new Random(1);
+    List<String> lines = new ArrayList<>();
+    List<String> inOrder = new ArrayList<>();
+    for (int n = 0; n < 300; n++) {
+      String type = List.of("sale", "opened", "ping", "noise").get(random.nextInt(4));
+      var members =
+          Arrays.asList("'type': '" + type + "'", "'n': " + n, "'uid': 'u'", "'m': [{'n': 0}]");
+      inOrder.add("{" + String.join(", ", members) + "}");
+      Collections.shuffle(members, random);
+      lines.add((n % 7 == 0 ? "[{%s}]" : "{%s}").formatted(String.join(", ", members)));
+    }
+    assertThat(Shop.read(source, String.join("\n", lines), 0))
+        .map(it -> it.event() + " " + it.id())
+        .isEqualTo(
+            inOrder.stream()
+                .map(it -> Shop.read(source, it, 0).getFirst())
+                .map(it -> it.event() + " " + it.id())
+                .toList());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'type': 'sale', 'a': {'b': {'n': 1}, 'b': {}}}    | /a/b is given twice
+          {'type': 'sale', 'a': {'b': {'n': 1}}, 'a': {}}    | /a is given twice
+          {'type': 'sale', 'a': {'b': {'n': 1, 'n': 1}}}     | is given twice
+          {'type': 'sale', 'a': {'b': {'n': [1]}}}           | must be a whole number
+          """)
+  void aFlawAfterTheTypeIsNotOverlooked(String line, String complaint) {
+    Source nested = Shop.source("'fields': '/a/b', 'time': 'arrival'");
+    assertThatThrownBy(() -> Shop.read(nested, line, 0)).hasMessageContaining(complaint);
+  }
+
+  @Test
+  void theHeapOfParsersCoversALongStringFullOfQuotesButNotManyShortOnes() {
+    byte[] escaped = ("{\"a\": \"" + "\\\"".repeat(50_000) + "\"}").getBytes(UTF_8);
+    assertThat(RecordJson.heapOfParsers(escaped)).isGreaterThan(2 * JsonLines.bufferBytes(99_999));
+    assertThat(RecordJson.heapOfParsers("{\"a\": 1}".repeat(50_000).getBytes(UTF_8)))
+        .isLessThan(10_000);
   }
 
   @ParameterizedTest
