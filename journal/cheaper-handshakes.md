@@ -20,8 +20,10 @@ So of the handshake threads' time, about four fifths went to keys for datagrams,
 - **A link that was lost resumes its TLS session**, for up to a day, and checks no certificate. Any change of a process's identity or trust makes new contexts, so a revoked peer cannot resume.
 - **A process takes part in 16 handshakes for datagrams at once, and then in four a second** (`HandshakeQueue`), whichever end begins. Links with hubs are exempt, since they must be ready when the load begins.
   The keepers so set the pace for their whole group. By arithmetic that is 64 a second, or under one core, and a keeper's links stay on TCP for up to 90 s.
+- **A node probes only the known replica of a silent node**, for 30 s, since its hub tells it when a lead moves. It used to call all three after a second. So each keeper that was late, and each peer across an absence, cost two more links, which had no session to resume.
+  How many of the handshakes were those is not known.
 
-Neither has been run on many machines.
+None of these has been run on many machines.
 
 ## Not taken
 

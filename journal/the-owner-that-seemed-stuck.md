@@ -29,4 +29,4 @@ We looked for a lost question anyway, and found none.
 
 - A relay that has no credit hands its batch back, and the asker asks for the rest. That had no test, and now has one, which passed at once.
 - The simulator's usual seeds have three to nine nodes, whose rules mostly read groups, so their hubs seldom relay. The mode `relayed` has 12 to 16 nodes, of which only hubs read groups. Besides the usual faults, sites are cut off with their hubs, whose leads move away and back.
-  It is now one seed in eight of a campaign. Hubs relayed in each of the first 40 runs, and every invariant held.
+  It is now one seed in eight of a campaign. Hubs relayed in each of 640 runs, and every invariant held.

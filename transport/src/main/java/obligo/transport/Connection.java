@@ -22,6 +22,13 @@ final class Connection {
 
   private static final int FIRST_PROBE_MS = 1_000;
   private static final int LONGEST_PROBE_MS = 2_500;
+
+  /**
+   * A node hears from its hub when another node's lead moves. For so long it therefore probes only
+   * the replica that it knows, or each late or absent peer would cost it two more links.
+   */
+  private static final int TRUSTS_ITS_HUB_MS = 30_000;
+
   private static final int GREETING_MS = 200;
   private static final int REQUEST_PAUSE_MS = 150;
   private static final int LOG_BYTES_A_PACKET = 1 << 20;
@@ -53,6 +60,8 @@ final class Connection {
   private long renewAtMs = NEVER;
   private long spoiledMs = Long.MIN_VALUE / 2;
   private long spoiledForMs;
+
+  private boolean hasHeardOfAnEarlierToken;
 
   /** Whether a message that was due is waiting because the peer is behind. */
   private boolean paused;
@@ -129,11 +138,13 @@ final class Connection {
       boolean replaces = fencingToken != 0;
       fencingToken = newFencingToken;
       replica = newReplica;
+      hasHeardOfAnEarlierToken = false;
       silentSinceMs = NEVER;
       restart(0, replaces, nowMs);
     } else if (newFencingToken < fencingToken && transport.fencingToken() != 0) {
       // That is old news, unless a restore has undone the known lease. Then probes go unanswered
       // until they have told the new monitor which token it must get above.
+      hasHeardOfAnEarlierToken = true;
       probeAtMs = Math.min(probeAtMs, nowMs + GREETING_MS);
       transport.wakeBy(place, probeAtMs);
     }
@@ -238,12 +249,18 @@ final class Connection {
       probeAtMs = nowMs + probeAfterMs;
       probeAfterMs = Math.min(2 * probeAfterMs, LONGEST_PROBE_MS);
       silentSinceMs = Math.min(silentSinceMs, nowMs);
-      // The peer may have moved to another replica, whose monitor will then introduce itself.
-      transport.send(
-          new Address(peer, Address.EVERY_REPLICA),
+      transport.call(
+          new Address(peer, mayHaveMovedUnheard(nowMs) ? Address.EVERY_REPLICA : replica),
           new Packet(List.of(), header(Packet.Request.REPLY), null),
           nowMs);
     }
+  }
+
+  /** If so all its replicas are probed, and a new monitor among them will introduce itself. */
+  private boolean mayHaveMovedUnheard(long nowMs) {
+    return !transport.hearsOfMovesOf(peer)
+        || hasHeardOfAnEarlierToken
+        || silenceMs(nowMs) >= TRUSTS_ITS_HUB_MS;
   }
 
   private void restart(int newGeneration, boolean losesState, long nowMs) {

@@ -12,9 +12,9 @@ import obligo.transport.Envelope.Leg;
  * Sends a monitor's packets, through a {@link Relay} if their own link is lost. Both ends of such a
  * link keep their majorities, so no change of leader would help them.
  *
- * <p>A monitor that gets no reply calls all of its peer's replicas. If that goes unanswered too, it
- * pings them through one relay after another. Both ends take the relay that a ping came through,
- * and each leaves it when a direct ping of its own is answered.
+ * <p>A monitor that gets no reply calls its peer. If that goes unanswered too, it pings all of the
+ * peer's replicas through one relay after another. Both ends take the relay that a ping came
+ * through, and each leaves it when a direct ping of its own is answered.
  */
 final class Detours {
   /** A peer that has only moved to another replica has mostly answered by then. */
@@ -33,7 +33,7 @@ final class Detours {
     }
   }
 
-  /** The search for a peer that has said nothing since all its replicas were called. */
+  /** The search for a peer that has said nothing since it was called. */
   private static final class Search {
     long pingAtMs;
     int relay;
@@ -57,14 +57,19 @@ final class Detours {
 
   void send(Address to, byte[] packet, long nowMs) {
     if (to.replica() == Address.EVERY_REPLICA) {
-      wire.send(to, packet);
-      for (int replica = 0; replica < Address.REPLICAS; replica++) {
-        callRound(new Address(to.participant(), replica), packet, nowMs);
-      }
-      search(to, nowMs);
+      call(to, packet, nowMs);
     } else if (!sendRound(to, packet, nowMs)) {
       wire.send(to, packet);
     }
+  }
+
+  /** Sends a packet that asks for a reply, both directly and by each detour that is known. */
+  void call(Address to, byte[] packet, long nowMs) {
+    wire.send(to, packet);
+    for (int replica = 0; replica < Address.REPLICAS; replica++) {
+      callRound(new Address(to.participant(), replica), packet, nowMs);
+    }
+    search(new Address(to.participant(), Address.EVERY_REPLICA), nowMs);
   }
 
   /**

@@ -115,6 +115,7 @@ class TransportTest {
     final Transport transport;
     final Peer[] peers = new Peer[ENDS];
     final List<byte[]> logMessages = new ArrayList<>();
+    final List<Address> addressed = new ArrayList<>();
     int restarts;
     boolean isBusy;
     boolean isBehind;
@@ -126,7 +127,13 @@ class TransportTest {
       this.network = network;
       transport =
           new Transport(
-              LAYOUT, self, (to, packet) -> network.carry(self, to.participant(), packet), this);
+              LAYOUT,
+              self,
+              (to, packet) -> {
+                addressed.add(to);
+                network.carry(self, to.participant(), packet);
+              },
+              this);
       for (int peer = 0; peer < ENDS; peer++) {
         peers[peer] = new Peer(++network.streams);
       }
@@ -338,6 +345,25 @@ class TransportTest {
     network.ends[0].send(1, 1);
     settle(network);
     return network;
+  }
+
+  @Test
+  void aSilentNodesOtherReplicasAreLeftAloneForHalfAMinuteButAHubsAreNot() {
+    var network = afterLosing(0);
+    network.ends[0].send(2, 1);
+    settle(network);
+    network.ends[0].addressed.clear();
+
+    network.toLose = Integer.MAX_VALUE;
+    network.ends[0].send(1, 1);
+    network.ends[0].send(2, 1);
+    network.pass(25_000);
+    assertThat(network.ends[0].addressed)
+        .contains(new Address(1, 0), new Address(2, Address.EVERY_REPLICA))
+        .doesNotContain(new Address(1, Address.EVERY_REPLICA));
+
+    network.pass(10_000);
+    assertThat(network.ends[0].addressed).contains(new Address(1, Address.EVERY_REPLICA));
   }
 
   @Test
