@@ -62,6 +62,23 @@ class ChangedSourcesTest {
     }
   }
 
+  @Test
+  void aRuleMayNotLookBackToBeforeItsEventWasMapped() throws IOException {
+    String mapped = SOURCE.replace("'/ts'", "'/ts', 'events': [{'type': 'ask'}%s]");
+    String both = mapped.formatted(", {'type': 'reply'}");
+    String rule = LocalServers.RULES + "rule r on q: ask at a expect %s reply at %s";
+    try (var cluster = LocalServers.withSources(folder, mapped.formatted("")).startAll()) {
+      assertThat(apply(cluster, 1, rule.formatted("once[0,1m]", "a"), both).body())
+          .contains("had no entry for it");
+      assertThat(apply(cluster, 1, rule.formatted("once[0,1m]", "b"), both).statusCode())
+          .isEqualTo(200);
+      assertThat(apply(cluster, 2, rule.formatted("once[0,1m]", "a"), both).body())
+          .contains("had no entry for it");
+      assertThat(apply(cluster, 2, rule.formatted("eventually[0,1m]", "a"), both).statusCode())
+          .isEqualTo(200);
+    }
+  }
+
   private static void start(LocalServers cluster) {
     cluster.start("a");
     Await.until("a leads", () -> cluster.get("a", "/v1/nodes/a/position").statusCode() == 200);

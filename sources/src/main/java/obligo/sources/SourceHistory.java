@@ -57,7 +57,7 @@ public final class SourceHistory {
       for (Json written : Json.parse(text).get("sources").elements()) {
         Source source = byPlace.get(written.get("at").text());
         if (source != null) {
-          var settings = new SourceSettings(source, written, 1, 0, 0, 0);
+          var settings = new SourceSettings(source, written, 1, 0, 0, 0, Map.of());
           source.nodes().forEach(node -> byNode.put(node, settings));
         }
       }
@@ -113,9 +113,24 @@ public final class SourceHistory {
                         change.gaps().contains(node)
                             ? version.id()
                             : old.map(SourceSettings::lastGapId).orElse(0L),
-                        old.map(SourceSettings::addedAtMs).orElse(version.details().madeAtMs())));
+                        old.map(SourceSettings::addedAtMs).orElse(version.details().madeAtMs()),
+                        old.map(it -> mappedFrom(it, given.source(), version.start()))
+                            .orElse(Map.of())));
               }
             });
+  }
+
+  private static Map<String, Long> mappedFrom(SourceSettings old, Source next, long start) {
+    Map<String, Long> epochs = new HashMap<>(old.mappedFrom());
+    List<String> had = old.source().shape().events().stream().map(EventMapping::type).toList();
+    // With no entries, a source takes every declared type.
+    if (!had.isEmpty()) {
+      next.shape().events().stream()
+          .map(EventMapping::type)
+          .filter(type -> !had.contains(type))
+          .forEach(type -> epochs.put(type, start));
+    }
+    return Map.copyOf(epochs);
   }
 
   /** What the cluster's own file says. */

@@ -246,6 +246,8 @@ final class Rulebooks {
       LongSupplier earliest = () -> earliestStart(token);
       var events = new AddedEvents(host.cluster(), earliest, () -> status.glance(token));
       events.requireSavedSinceRead(base.ruleSet(), amendment);
+      new MappedEvents(host.cluster(), sources, earliest)
+          .requireSavedSinceRead(amendment.with(details));
       if (!difference.states().isEmpty() && !sources.sources().isEmpty()) {
         events.requireSavedForStates(base.ruleSet(), amendment);
         new AddedStates(sources, () -> status.glance(token))
