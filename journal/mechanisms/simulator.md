@@ -37,6 +37,7 @@ same cluster with everything going wrong, chosen by a seed.
 | `groups` | on 3 to 5 nodes, bursts of instances join states and events on one key at one group, some with no deadline. Their keys went on and off long before. Just after a burst one node crashes up to five times, closed or not, ledgers stall, a first gap comes, or a participant can read no message. Each directed link takes its own 10 to 40 ms, each ledger has its own phase, and a restarted monitor is slow for 6 s. Run only when asked for |
 | `skewed` | as `faulty`, with the links, phases, slow restarts and unreadable messages of `groups`. Run only when asked for |
 | `harsh` | as `skewed`, on every kind of random case. Monitors also die in the middle of a step, and successors start from an older checkpoint or an old copy of a disk. Some ledgers are always late, by up to 150 s, and some participants' packets take up to 3 s. Run only when asked for, as are the next three |
+| `lanes` | as `harsh`, under rules about groups, while each hub tells its nodes of another number of lanes every three seconds |
 | `harsh_changing` | as `changing`, with the further faults of `harsh` |
 | `language`, `language_healthy`, `language_silent`, `language_changing`, `language_harsh` | as `faulty` and the other four, under rules with conditions, aggregates, order and bound events. They need `--core new`. Run only when asked for |
 | `late_start` | as `faulty`, with those further faults, in a cluster whose first epoch has an unknown past. Each verdict must come once and be right, but its time is not checked |

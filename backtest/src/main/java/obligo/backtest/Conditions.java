@@ -2,6 +2,7 @@ package obligo.backtest;
 
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import obligo.engine.LaneHost;
 import obligo.engine.catchup.CatchUpLimits;
 import obligo.engine.durable.rows.Durability;
 import obligo.engine.session.SessionMeter;
@@ -35,6 +36,16 @@ public interface Conditions {
   /** The same for a hub's report to the control log, or for the answer to it. */
   default void carryControl(Address hub, boolean isReport, LongConsumer arriveAfterMs) {
     arriveAfterMs.accept(0);
+  }
+
+  /** See {@link LaneHost#lanesSet}. Monitors may ask at the same time. */
+  default int lanesSet(Address hub, long nowMs) {
+    return LaneHost.AS_NEEDED;
+  }
+
+  /** See {@link LaneHost#rowsASecond}. */
+  default long rowsALane() {
+    return LaneHost.USUAL_ROWS_A_SECOND;
   }
 
   /** How long the control log takes to commit a command. */

@@ -11,12 +11,16 @@ import java.util.SequencedSet;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import obligo.control.ControlLink;
 import obligo.control.Proposal;
 import obligo.engine.CannotResume;
 import obligo.engine.Fenced;
 import obligo.engine.HubMonitor;
+import obligo.engine.LaneHost;
+import obligo.engine.LaneThread;
 import obligo.engine.Monitor;
 import obligo.engine.MonitorContext;
 import obligo.engine.NodeMonitor;
@@ -267,8 +271,20 @@ public final class VirtualCluster {
     while (time.runNext(limitMs)) {
       List<VirtualMonitor> turns = List.copyOf(ready);
       ready.clear();
-      (plan.parallel() ? turns.parallelStream() : turns.stream()).forEach(VirtualMonitor::takeTurn);
+      takeTurns(turns);
       turns.forEach(this::finishTurn);
+    }
+  }
+
+  /** The threads of one hub share the keys that it has heard, so they keep their order. */
+  private void takeTurns(List<VirtualMonitor> turns) {
+    if (plan.parallel() && turns.size() > 1) {
+      turns.stream().collect(Collectors.groupingBy(VirtualMonitor::host)).values().stream()
+          .toList()
+          .parallelStream()
+          .forEach(own -> own.forEach(VirtualMonitor::takeTurn));
+    } else {
+      turns.forEach(VirtualMonitor::takeTurn);
     }
   }
 
@@ -308,8 +324,9 @@ public final class VirtualCluster {
     return plan.parallel() ? ThreadTime::nanos : System::nanoTime;
   }
 
-  private void finishTurn(VirtualMonitor replica) {
-    RuntimeException thrown = replica.finishTurn();
+  private void finishTurn(VirtualMonitor thread) {
+    RuntimeException thrown = thread.finishTurn();
+    VirtualMonitor replica = thread.host();
     if (thrown == null && failsWithoutThePast && replica.leading()) {
       List<String> rules = replica.monitor().rulesWithoutThePast();
       thrown = rules.isEmpty() ? null : CannotResume.withoutThePastOf(rules);
@@ -344,18 +361,7 @@ public final class VirtualCluster {
   private Monitor newMonitor(VirtualMonitor replica) {
     Address self = replica.address();
     int participant = self.participant();
-    Wire wire =
-        new Wire() {
-          @Override
-          public void send(Address to, byte[] packet) {
-            replica.send(packet, () -> VirtualCluster.this.send(self, to, packet));
-          }
-
-          @Override
-          public int overheadBytes() {
-            return conditions.overheadBytes();
-          }
-        };
+    Wire wire = wireFrom(() -> replica);
     // A hub has its state machine at hand; a node knows only what it was deployed with.
     Rulebook known =
         layout.isHub(participant)
@@ -381,9 +387,61 @@ public final class VirtualCluster {
       return new NodeMonitor(
           context, journalOf(replica), stores.openFor(replica, !localJournals), wire);
     }
-    var hub = new HubMonitor(context, logOf(replica), controlLinkOf(replica), wire);
+    var hub =
+        new HubMonitor(context, logOf(replica), controlLinkOf(replica), wire, laneHostOf(replica));
     partitionOf(self.participant()).introduce(hub::startCold);
     return hub;
+  }
+
+  private Wire wireFrom(Supplier<VirtualMonitor> thread) {
+    return new Wire() {
+      @Override
+      public void send(Address to, byte[] packet) {
+        VirtualMonitor sender = thread.get();
+        sender.send(packet, () -> VirtualCluster.this.send(sender.address(), to, packet));
+      }
+
+      @Override
+      public int overheadBytes() {
+        return conditions.overheadBytes();
+      }
+    };
+  }
+
+  private LaneHost laneHostOf(VirtualMonitor hub) {
+    return new LaneHost() {
+      @Override
+      public Wire wireOf(LaneThread thread) {
+        return wireFrom(() -> hub.thread(thread).orElseThrow());
+      }
+
+      @Override
+      public void start(LaneThread thread, Monitor monitor) {
+        hub.afterTurn(() -> hub.start(thread, monitor));
+      }
+
+      @Override
+      public void post(LaneThread from, LaneThread to, Runnable task) {
+        hub.thread(from)
+            .orElseThrow()
+            .afterTurn(() -> hub.thread(to).ifPresent(it -> it.post(task)));
+      }
+
+      @Override
+      public int cores() {
+        return Integer.MAX_VALUE;
+      }
+
+      @Override
+      public long rowsASecond() {
+        return conditions.rowsALane();
+      }
+
+      @Override
+      public int lanesSet() {
+        return conditions.lanesSet(hub.address(), time.nowMs());
+      }
+    };
   }
 
   private CatchUpLimits limitsOf(Address seat) {
@@ -423,18 +481,34 @@ public final class VirtualCluster {
     } else {
 
       conditions.carry(
-          from, to, packet, delayMs -> time.after(delayMs, () -> deliver(from, to, packet)));
+          seatOf(from),
+          seatOf(to),
+          packet,
+          delayMs -> time.after(delayMs, () -> deliver(from, to, packet)));
     }
   }
 
-  private void deliver(Address from, Address to, byte[] packet) {
+  private Address seatOf(Address address) {
+    return new Address(layout.hostOf(address.participant()), address.replica());
+  }
 
-    VirtualMonitor receiver = seats[to.participant()][to.replica()];
+  private void deliver(Address from, Address to, byte[] packet) {
+    VirtualMonitor receiver = seats[layout.hostOf(to.participant())][to.replica()];
     if (Relay.takes(packet)) {
       Relay.forward(layout, to, from, packet, (next, passed) -> send(to, next, passed));
+    } else if (receiver != null && layout.isLane(to.participant())) {
+      deliverToLane(receiver, to.participant(), from, packet);
     } else if (receiver != null) {
       receiver.receive(from, packet);
     }
+  }
+
+  private void deliverToLane(VirtualMonitor hub, int lane, Address from, byte[] packet) {
+    var reader = LaneThread.reading(from, packet, lane, layout);
+    hub.thread(reader)
+        .ifPresentOrElse(
+            started -> started.receive(from, packet),
+            () -> hub.post(() -> ((HubMonitor) hub.monitor()).receive(reader, from, packet)));
   }
 
   private void propose(VirtualMonitor hub, byte[] command, Consumer<byte[]> onReply) {

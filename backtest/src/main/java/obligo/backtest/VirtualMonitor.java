@@ -2,11 +2,16 @@ package obligo.backtest;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import obligo.engine.LaneThread;
 import obligo.engine.Monitor;
 import obligo.transport.Address;
 import org.jspecify.annotations.Nullable;
@@ -37,11 +42,17 @@ public final class VirtualMonitor {
   private final Capacity capacity;
   private final int overheadBytes;
   private final Resource processor = new Resource();
-  private final Resource link = new Resource();
+  private final Resource link;
   private final Consumer<VirtualMonitor> whenReady;
   private final Queue<Runnable> inbox = new ArrayDeque<>();
   private final List<Runnable> effects = new ArrayList<>();
   private final Monitor monitor;
+
+  /** The threads of its lanes. They share a hub's machine, and so its faults. */
+  private final Map<LaneThread, VirtualMonitor> lanes = new LinkedHashMap<>();
+
+  /** Itself, unless it is a lane's thread. */
+  private final VirtualMonitor host;
 
   private boolean running = true;
   private boolean leading = true;
@@ -78,7 +89,43 @@ public final class VirtualMonitor {
     this.coldNanosLeft = term == 0 ? 0 : capacity.coldNanos();
     this.overheadBytes = conditions.overheadBytes();
     this.whenReady = whenReady;
+    this.link = new Resource();
+    this.host = this;
     this.monitor = newMonitor.apply(this);
+  }
+
+  /** A lane's thread has a processor of its own. All else is its hub's. */
+  private VirtualMonitor(VirtualMonitor hub, LaneThread thread, Monitor monitor) {
+    address = new Address(thread.lane(), hub.address.replica());
+    term = hub.term;
+    time = hub.time;
+    stopwatch = hub.stopwatch;
+    clock = hub.clock;
+    capacity = hub.capacity;
+    coldNanosLeft = hub.coldNanosLeft;
+    overheadBytes = hub.overheadBytes;
+    whenReady = hub.whenReady;
+    link = hub.link;
+    host = hub;
+    this.monitor = monitor;
+  }
+
+  void start(LaneThread thread, Monitor ofALane) {
+    lanes.put(thread, new VirtualMonitor(this, thread, ofALane));
+  }
+
+  /** Empty if it has yet to start. */
+  Optional<VirtualMonitor> thread(LaneThread thread) {
+    return Optional.ofNullable(thread.equals(LaneThread.HUB) ? this : lanes.get(thread));
+  }
+
+  /** This one, and those threads of its lanes that have started. */
+  public Stream<VirtualMonitor> threads() {
+    return Stream.concat(Stream.of(this), lanes.values().stream());
+  }
+
+  VirtualMonitor host() {
+    return host;
   }
 
   public Address address() {
@@ -111,7 +158,7 @@ public final class VirtualMonitor {
   /** Takes no turn for a while. What is sent to it meanwhile waits. */
   public void pause(long durationMs) {
     pausedUntilMs = Math.max(pausedUntilMs, time.nowMs() + durationMs);
-    time.at(pausedUntilMs, this::wake);
+    time.at(pausedUntilMs, () -> threads().forEach(VirtualMonitor::wake));
   }
 
   /** Makes its turns last so many times as long, for a while. */
@@ -132,6 +179,7 @@ public final class VirtualMonitor {
     running = false;
     leading = false;
     inbox.clear();
+    lanes.values().forEach(VirtualMonitor::stop);
   }
 
   void loseLead() {
@@ -230,7 +278,7 @@ public final class VirtualMonitor {
     workCharged += work;
     packetsInTurn = 0;
     bytesInTurn = 0;
-    return slowness * (warmNanos + (Capacity.COLD_SLOWNESS - 1) * cold);
+    return host.slowness * (warmNanos + (Capacity.COLD_SLOWNESS - 1) * cold);
   }
 
   private void endTurn(long dueMs) {
@@ -261,6 +309,6 @@ public final class VirtualMonitor {
   }
 
   private boolean awake() {
-    return running && time.nowMs() >= pausedUntilMs;
+    return running && host.running && time.nowMs() >= host.pausedUntilMs;
   }
 }

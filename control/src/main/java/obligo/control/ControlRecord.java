@@ -56,8 +56,15 @@ sealed interface ControlRecord {
 
   record JournalEnded(JournalEnd end) implements ControlRecord {}
 
+  /** See {@link ControlState#lanes}. */
+  record LanesSet(int lanes) implements ControlRecord {}
+
   default void write(ByteWriter out) {
     switch (this) {
+      case LanesSet(int lanes) -> {
+        out.writeByte(16);
+        out.writeZigzag(lanes);
+      }
       case JournalEnded(JournalEnd end) -> {
         out.writeByte(10);
         end.write(out);
@@ -133,6 +140,7 @@ sealed interface ControlRecord {
               in.readAtMost(Epochs.FOREVER),
               in.readVarint(),
               OptionalLong.of(in.readAtMost(Epochs.FOREVER)));
+      case 16 -> new LanesSet((int) in.readZigzag());
       default -> throw in.bad("no record of the control log is of this kind");
     };
   }

@@ -16,6 +16,7 @@ import obligo.control.ControlAnswer.Refusal;
 import obligo.control.ControlAnswer.Terms;
 import obligo.formats.Format;
 import obligo.language.Amendment;
+import obligo.model.BadInput;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -244,6 +245,18 @@ public final class ControlServer {
   public void endJournal(JournalEnd end, Consumer<Optional<String>> done) {
     var record = new ControlRecord.JournalEnded(end);
     take(new Note(record, it -> it.endsOf(end.node()).contains(end), done));
+  }
+
+  /**
+   * The same for {@link ControlState#lanes}.
+   *
+   * @throws BadInput if no hub can have so many
+   */
+  public void setLanes(int lanes, Consumer<Optional<String>> done) {
+    if (!ControlState.isLaneSetting(lanes)) {
+      throw new BadInput("a hub has 0, 1, 2, 4 or 8 lanes");
+    }
+    take(new Note(new ControlRecord.LanesSet(lanes), it -> it.lanes() == lanes, done));
   }
 
   private void take(Note note) {

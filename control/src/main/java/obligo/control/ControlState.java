@@ -14,6 +14,7 @@ import obligo.control.ControlRecord.Granted;
 import obligo.control.ControlRecord.Halted;
 import obligo.control.ControlRecord.Inherited;
 import obligo.control.ControlRecord.JournalEnded;
+import obligo.control.ControlRecord.LanesSet;
 import obligo.control.ControlRecord.LossAccepted;
 import obligo.control.ControlRecord.Reopened;
 import obligo.control.ControlRecord.RulesChanged;
@@ -23,6 +24,7 @@ import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
+import obligo.model.Layout;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class ControlState {
+  /** See {@link #lanes}. */
+  public static final int LANES_AS_NEEDED = -1;
+
   private static final int RECENT_DIGESTS = 1_024;
 
   /** The records that no later one replaces. */
@@ -52,6 +57,7 @@ public final class ControlState {
   private final List<Long> recent = new ArrayList<>();
 
   private long incarnation;
+  private int lanes = LANES_AS_NEEDED;
   private ChainMark head = ChainMark.NONE;
   private Rulebook rulebook;
   private @Nullable Roster roster;
@@ -71,6 +77,7 @@ public final class ControlState {
     reopened = before.reopened;
     recent.addAll(before.recent);
     incarnation = before.incarnation;
+    lanes = before.lanes;
     head = before.head;
     rulebook = before.rulebook;
     roster = before.roster;
@@ -207,6 +214,16 @@ public final class ControlState {
         .toList();
   }
 
+  /** How many lanes an operator has set for each hub, or {@link #LANES_AS_NEEDED}. */
+  public int lanes() {
+    return lanes;
+  }
+
+  /** Whether {@link #lanes} can have this value. */
+  public static boolean isLaneSetting(int lanes) {
+    return lanes == LANES_AS_NEEDED || Layout.isLaneCount(lanes);
+  }
+
   /** Oldest first. */
   public List<JournalEnd> endsOf(int node) {
     return ends.getOrDefault(node, List.of());
@@ -297,6 +314,12 @@ public final class ControlState {
             partition, new PartitionAccount(grant, accountOf(partition).confirmed(), loss));
       }
       case SiteLost _ -> lasting.add(record);
+      case LanesSet set -> {
+        require(isLaneSetting(set.lanes()), "no hub has so many lanes");
+        lanes = set.lanes();
+        lasting.removeIf(LanesSet.class::isInstance);
+        lasting.add(record);
+      }
       case JournalEnded(JournalEnd end) -> {
         ends.put(end.node(), Stream.concat(endsOf(end.node()).stream(), Stream.of(end)).toList());
         lasting.add(record);

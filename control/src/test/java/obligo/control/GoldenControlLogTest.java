@@ -113,6 +113,16 @@ class GoldenControlLogTest {
   }
 
   @Test
+  void soAreTheLanesOfHubs() {
+    byte[] command =
+        empty.command(List.of(new ControlRecord.LanesSet(-1), new ControlRecord.LanesSet(4)));
+    GOLDEN.pin("lanes", command);
+
+    var saved = new ByteReader(empty.apply(command).snapshot());
+    assertThat(ControlState.load(Samples.FIRST, saved).lanes()).isEqualTo(4);
+  }
+
+  @Test
   void soIsAVersionThatARestoreHasPutBack() {
     byte[] command = empty.command(List.of(new RulesChanged(second.adopted())));
     GOLDEN.pin("adopted", command);

@@ -8,14 +8,12 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import obligo.control.ControlLink;
 import obligo.engine.global.GlobalOwner;
-import obligo.engine.hub.HubLimits;
 import obligo.engine.hub.Router;
 import obligo.engine.late.LateMatches;
 import obligo.engine.rules.Plans;
 import obligo.engine.session.Sessions;
 import obligo.model.Epochs;
 import obligo.model.Layout;
-import obligo.protocol.Fingerprints;
 import obligo.protocol.Notice;
 import obligo.protocol.Obligations;
 import obligo.transport.Address;
@@ -27,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The monitor of a partition's leader: the verdict log's server, a router, and the owner of some of
- * the rules that no event triggers.
+ * the rules that no event triggers. When it is busy, its {@link Lanes} do the searches of groups.
  */
 public final class HubMonitor implements Monitor {
   /** A record with no verdict waits so long. */
@@ -57,6 +55,8 @@ public final class HubMonitor implements Monitor {
   private final VerdictLogServer logServer;
   private final Sessions sessions;
   private final Router router;
+  private final Lanes lanes;
+  private final LaneCount laneCount;
   private final Plans plans;
   private final Membership membership;
   private final HubCheckpoints checkpoints;
@@ -69,7 +69,12 @@ public final class HubMonitor implements Monitor {
   private long progressAtMs = Long.MIN_VALUE;
   private long recordAtMs = Long.MIN_VALUE;
 
-  public HubMonitor(MonitorContext context, Partition partition, ControlLink control, Wire wire) {
+  public HubMonitor(
+      MonitorContext context,
+      Partition partition,
+      ControlLink control,
+      Wire wire,
+      LaneHost laneHost) {
     Layout layout = context.layout();
     var host = new Host();
     this.context = context;
@@ -84,13 +89,17 @@ public final class HubMonitor implements Monitor {
             partition,
             control,
             host);
-    var fingerprints =
-        new Fingerprints(
-            context.fingerprintBits(), () -> context.limits().ofSettler().get().indexBytes() / 4);
-    sessions = new Sessions(layout, self, wire, host, fingerprints, context.meter());
-
+    sessions =
+        new Sessions(layout, self, wire, host, RouterMonitor.keysOf(context, 1), context.meter());
+    lanes = new Lanes(context, laneHost);
+    sessions.transport().watchLeases(lanes::meet);
+    laneCount = new LaneCount(layout, self, laneHost, sessions::notify);
     router =
-        new Router(sessions, layout.partitionOf(self), layout.partitions(), this::routerLimits);
+        new Router(
+            sessions,
+            layout.partitionOf(self),
+            layout.partitions(),
+            () -> RouterMonitor.limitsOf(context, 1));
     membership = new Membership(layout, self, sessions);
     plans =
         new Plans(
@@ -136,6 +145,7 @@ public final class HubMonitor implements Monitor {
     long nextMs = nowMs + context.epochMs();
     if (owner != null) {
       membership.keepInTouch(nowMs);
+      tendLanes();
       nextMs = Math.min(nextMs, router.step(nowMs, context.limits().workAStep()));
       sessions.deliverToSelf();
       nextMs = Math.min(nextMs, progress(owner));
@@ -146,16 +156,22 @@ public final class HubMonitor implements Monitor {
     return fromLogServer.isEmpty() ? nextMs : nowMs;
   }
 
-  /** A hub has no journal to index and few instances, so its router has the room of those. */
-  private HubLimits routerLimits() {
-    return new HubLimits(
-        context.limits().ofSettler().get().indexBytes() / 2,
-        context.limits().instanceBytes().getAsLong());
+  /** Takes a packet for one of its lanes, which may have yet to start. */
+  public void receive(LaneThread reader, Address from, byte[] packet) {
+    lanes.receive(reader, from, packet);
+  }
+
+  private void tendLanes() {
+    lanes.follow(plans.rulebook());
+    lanes.reports().forEach(report -> producer.noteAddressedAs(report.addressedAs()));
+    long rows = lanes.reports().mapToLong(LaneMonitor.Report::rowsSearched).sum();
+    laneCount.step(nowMs, router.rowsSearched() + rows, lanes.hasAny());
   }
 
   private GlobalOwner recover() {
     var late = LateMatches.guard(self, producer.pending(), sessions.transport(), null);
     sessions.transport().open(producer.fencingToken(), nowMs);
+    lanes.open(producer.fencingToken());
     var recovered =
         new GlobalOwner(
             context.layout(), self, plans, context.planCache(), producer.pending(), sessions);
@@ -225,7 +241,8 @@ public final class HubMonitor implements Monitor {
 
   @Override
   public boolean isCatchingUp() {
-    return sessions.hasHadABacklogLately();
+    return sessions.hasHadABacklogLately()
+        || lanes.reports().anyMatch(LaneMonitor.Report::isCatchingUp);
   }
 
   @Override
@@ -245,7 +262,9 @@ public final class HubMonitor implements Monitor {
 
   @Override
   public Map<Integer, String> spoiled() {
-    return sessions.transport().spoiled();
+    Map<Integer, String> all = sessions.transport().spoiled();
+    lanes.reports().forEach(report -> all.putAll(report.spoiled()));
+    return all;
   }
 
   /** Where the sessions and the log server reach this monitor. */
@@ -268,12 +287,17 @@ public final class HubMonitor implements Monitor {
 
     @Override
     public void notice(int peer, Notice notice) {
-      membership.take(peer, notice, nowMs);
+      if (notice instanceof Notice.Lanes needed) {
+        laneCount.take(peer, needed);
+      } else {
+        membership.take(peer, notice, nowMs);
+      }
     }
 
     @Override
     public void restarted(int peer) {
       membership.brief(peer);
+      laneCount.brief(peer);
     }
 
     @Override
@@ -307,6 +331,9 @@ public final class HubMonitor implements Monitor {
     public void leased(int participant, int replica, long fencingToken) {
       fromLogServer.add(
           () -> membership.learn(new Notice.Lease(participant, fencingToken, replica), nowMs));
+      if (participant != self) {
+        fromLogServer.add(() -> laneCount.admit(participant));
+      }
     }
   }
 }

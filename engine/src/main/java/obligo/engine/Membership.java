@@ -89,6 +89,7 @@ final class Membership {
       case Lease lease -> learn(lease, nowMs);
       case LowWatermark(long epoch) -> setLowWatermark(peer, epoch);
       case Notice.Claims(PerNode epochs) -> claims.take(peer, epochs);
+      case Notice.Lanes _ -> {}
       case Ended news -> {
         ended = merged(ended, news);
         if (isOwn(peer) && !merged(endedHere, news).equals(endedHere)) {

@@ -507,6 +507,7 @@ public final class NodeMonitor implements Monitor {
             transport.meet(lease.participant(), lease.fencingToken(), lease.replica(), nowMs);
         case Notice.LowWatermark low -> release.noteCluster(low.epoch());
         case Notice.Claims claims -> release.noteClaims(claims.epochs());
+        case Notice.Lanes lanes -> sessions.setLanes(lanes.count());
         case Notice.Ended _ -> {}
       }
     }

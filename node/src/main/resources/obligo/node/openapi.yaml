@@ -568,6 +568,34 @@ paths:
         "503": {$ref: "#/components/responses/Refused"}
         4XX: {$ref: "#/components/responses/Refused"}
 
+  /v1/routers:
+    get:
+      operationId: showRouters
+      summary: How many hubs there are, and how many lanes each has for searches of groups.
+      x-role: reader
+      responses:
+        "200": {description: The setting., content: {application/json: {schema: {$ref: "#/components/schemas/Routers"}}}}
+        "503": {$ref: "#/components/responses/Refused"}
+        4XX: {$ref: "#/components/responses/Refused"}
+    post:
+      operationId: setRouters
+      summary: Set how many lanes each hub has. It takes effect within seconds, and lasts until it is set again.
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [lanes]
+              properties:
+                lanes: {type: string, enum: ["0", "1", "2", "4", "8", auto]}
+            example: {lanes: auto}
+      responses:
+        "200": {description: The control log has recorded it., content: {application/json: {schema: {$ref: "#/components/schemas/Routers"}}}}
+        "503": {$ref: "#/components/responses/Refused"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
   /v1/deployment:
     post:
       operationId: adoptDeployment
@@ -778,6 +806,13 @@ components:
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
 
   schemas:
+    Routers:
+      type: object
+      required: [hubs, lanes]
+      properties:
+        hubs: {type: integer}
+        lanes: {type: string, enum: ["0", "1", "2", "4", "8", auto], description: "With auto they follow the load."}
+
     Problem:
       type: object
       required: [title, status, detail]

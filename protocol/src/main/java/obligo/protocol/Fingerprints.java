@@ -31,6 +31,16 @@ public final class Fingerprints {
     known = new KnownKeys(compared, setting != WHOLE_KEYS, knownBytes);
   }
 
+  private Fingerprints(Fingerprints other) {
+    setting = other.setting;
+    known = other.known;
+  }
+
+  /** For the sessions of another thread of the same router, which guess from the same keys. */
+  public Fingerprints forAnotherThread() {
+    return new Fingerprints(this);
+  }
+
   /** What this node tells its peers from now on. */
   public void setCrowd(Crowd own) {
     crowd = own;

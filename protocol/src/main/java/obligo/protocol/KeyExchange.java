@@ -132,7 +132,9 @@ final class KeyExchange {
           if (known == null) {
             throw in.bad("keys are spelt to a node as to a hub");
           }
-          held.add(HeldMessage.spelt(message, in, read, known));
+          synchronized (known) {
+            held.add(HeldMessage.spelt(message, in, read, known));
+          }
           return;
         }
         case WANT -> spell(in);
@@ -147,7 +149,9 @@ final class KeyExchange {
     if (want == null || known == null) {
       throw in.bad("keys are spelt that nobody wanted");
     }
-    want.message.takeSpelling(in, want.keys, known);
+    synchronized (known) {
+      want.message.takeSpelling(in, want.keys, known);
+    }
   }
 
   private void spell(ByteReader in) {
@@ -165,7 +169,10 @@ final class KeyExchange {
     int number = 0;
     for (HeldMessage message : held) {
       if (known != null && !message.isVerified()) {
-        BitSet wanted = message.resolve(known, nowMs);
+        BitSet wanted;
+        synchronized (known) {
+          wanted = message.resolve(known, nowMs);
+        }
         if (!wanted.isEmpty()) {
           ask(number, new Want(message, wanted));
         }

@@ -5,7 +5,8 @@ import obligo.model.Prefetch;
 
 /**
  * The keys that a hub has lately had spelt to it, by anybody, under their <b>fingerprints</b>. What
- * it finds is only a guess. It is a cache whose sets fill one line each, the newest key first.
+ * it finds is only a guess. It is a cache whose sets fill one line each, the newest key first. The
+ * network threads of a lane share one, so hold its lock while using it.
  */
 final class KnownKeys {
   /** A message waits this long for a key that another monitor has been asked to spell. */

@@ -10,6 +10,12 @@ public sealed interface Notice extends Frame {
   /** The last epoch that any of the sender's nodes has ended, or -1, and whether one has closed. */
   record Ended(long epoch, boolean anyClosed) implements Notice {}
 
+  /**
+   * To a node, among how many lanes it is to divide each hub's keys. To a hub, how many the sender
+   * needs.
+   */
+  record Lanes(int count) implements Notice {}
+
   /** The first epoch that the owners whom the sender speaks for can still ask about. */
   record LowWatermark(long epoch) implements Notice {}
 

@@ -1,5 +1,7 @@
 package obligo.protocol;
 
+import obligo.model.Layout;
+
 /** How an owner or a hub asks any participant, itself included. Nothing calls back at once. */
 public interface Peers {
   /** Takes the answers to one batch, in order. */
@@ -46,6 +48,19 @@ public interface Peers {
    */
   default int routeTo(int node, long keyHigh) {
     return node;
+  }
+
+  /**
+   * Among how many lanes each hub's keys are divided now. Any router gives the same answers, but
+   * only if all owners ask the same one about a key can it ask the members once.
+   */
+  default int lanes() {
+    return 0;
+  }
+
+  /** Whom to ask about a key at a group. */
+  default int routerOf(long keyHigh, Layout layout) {
+    return layout.router(KeyDigest.partition(keyHigh, layout.routers(lanes())), lanes());
   }
 
   /** Whether a message has come from every node, at this time or later. */

@@ -31,6 +31,14 @@ class GoldenFramesTest {
   }
 
   @Test
+  void soDoTheCountsOfLanes() {
+    List<Frame> counts = List.of(new Notice.Lanes(0), new Notice.Lanes(8));
+
+    Golden.of(Format.MONITOR_FRAMES.id()).pin("lanes.bin", write(counts));
+    assertThat(read(write(counts))).isEqualTo(counts);
+  }
+
+  @Test
   void whatIsReadIsWhatWasWritten() {
     assertThat(read(write(frames())))
         .map(FrameCodecTest::contents)

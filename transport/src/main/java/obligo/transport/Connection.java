@@ -93,6 +93,11 @@ final class Connection {
     return replica;
   }
 
+  /** The peer's, or 0. */
+  long fencingToken() {
+    return fencingToken;
+  }
+
   long dueMs() {
     return Math.min(Math.min(renewAtMs, earlyProbes.dueMs()), Math.min(sendAtMs, probeAtMs));
   }

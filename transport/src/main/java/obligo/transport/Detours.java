@@ -83,7 +83,7 @@ final class Detours {
       packets.accept(from, bytes);
       return;
     }
-    Envelope envelope = Envelope.parse(bytes, layout.capacity());
+    Envelope envelope = Envelope.parse(bytes, layout.capacityWithLanes());
     if (envelope.leg() == Leg.FROM_RELAY) {
       receiveRound(from, envelope, packets);
     } else if (envelope.leg() == Leg.DIRECT && envelope.kind() == Kind.PING) {

@@ -16,12 +16,24 @@ public final class Relay {
   }
 
   /**
+   * Who wrote a packet that has come from this address, which may be a relay's.
+   *
+   * @throws BadInput if it is malformed
+   */
+  public static int writerOf(Layout layout, Address from, byte[] packet) {
+    Envelope envelope =
+        Envelope.isOne(packet) ? Envelope.parse(packet, layout.capacityWithLanes()) : null;
+    return (envelope != null && envelope.leg() == Envelope.Leg.FROM_RELAY ? envelope.other() : from)
+        .participant();
+  }
+
+  /**
    * Passes on a packet that it {@link #takes}, and says who sent it.
    *
    * @throws BadInput if it is malformed, or this replica is no relay for the two
    */
   public static void forward(Layout layout, Address self, Address from, byte[] packet, Wire wire) {
-    Envelope envelope = Envelope.parse(packet, layout.capacity());
+    Envelope envelope = Envelope.parse(packet, layout.capacityWithLanes());
     if (self.participant() != between(layout, from.participant(), envelope.other().participant())) {
       throw new BadInput("A packet is to be passed on by a replica that may not");
     }
@@ -36,7 +48,7 @@ public final class Relay {
    */
   static int between(Layout layout, int one, int other) {
     if (layout.isHub(one) != layout.isHub(other)) {
-      return layout.isHub(one) ? one : other;
+      return layout.hubOf(layout.isHub(one) ? one : other);
     }
     return layout.hubOf(Math.max(one, other));
   }

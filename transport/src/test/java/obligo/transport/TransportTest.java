@@ -465,7 +465,7 @@ class TransportTest {
     Transport transport = new Network(0).ends[0].transport;
     byte[] packet = new Packet(List.of(new byte[1]), null, null).toBytes();
 
-    for (int sender : new int[] {-1, 0, ENDS + Layout.MOST_ADDED}) {
+    for (int sender : new int[] {-1, 0, LAYOUT.capacityWithLanes()}) {
       assertThatThrownBy(() -> transport.receive(new Address(sender, 0), packet))
           .isInstanceOf(BadInput.class);
     }

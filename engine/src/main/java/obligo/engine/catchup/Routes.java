@@ -2,18 +2,16 @@ package obligo.engine.catchup;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Stream;
 import obligo.engine.owner.RunningTotals;
 import obligo.language.Place;
 import obligo.model.Event;
 import obligo.planner.Lookup;
 import obligo.planner.RulePlan;
 import obligo.protocol.KeyDigest;
-import org.jspecify.annotations.Nullable;
 
 /** Collects a job's new obligations into one batch for each place and whoever answers for it. */
 final class Routes {
@@ -25,7 +23,7 @@ final class Routes {
   private final OwnerContext owner;
   private final Int2ObjectMap<JobBatch> toNodes = new Int2ObjectLinkedOpenHashMap<>();
   private final Int2ObjectMap<JobBatch> forTotals = new Int2ObjectLinkedOpenHashMap<>(0);
-  private final Map<Place.Named, @Nullable JobBatch[]> toHubs = new LinkedHashMap<>();
+  private final Map<Place.Named, Int2ObjectMap<JobBatch>> toRouters = new LinkedHashMap<>();
 
   private final boolean isPatient;
   private final Int2ObjectMap<Routes> patientByRule = new Int2ObjectLinkedOpenHashMap<>(0);
@@ -64,7 +62,7 @@ final class Routes {
     patientByRule.values().forEach(Routes::send);
     toNodes.values().forEach(this::send);
     forTotals.values().forEach(this::send);
-    toHubs.values().stream().flatMap(Stream::of).filter(Objects::nonNull).forEach(this::send);
+    toRouters.values().forEach(batches -> batches.values().forEach(this::send));
   }
 
   private void send(JobBatch batch) {
@@ -87,21 +85,13 @@ final class Routes {
     return batch;
   }
 
-  /** All owners ask the same hub about a key, so that it can ask the members once. */
   private JobBatch toGroup(Place.Named group, KeyDigest key) {
-    int partitions = owner.layout().partitions();
-    int partition = (int) Math.unsignedMultiplyHigh(key.high(), partitions);
-    @Nullable JobBatch[] batches = toHubs.computeIfAbsent(group, _ -> new JobBatch[partitions]);
-    JobBatch batch = batches[partition];
-    if (batch == null) {
-      batch =
-          new JobBatch(
-              job,
-              owner.layout().hub(partition),
-              new IntArrayList(group.members()).toIntArray(),
-              isPatient);
-      batches[partition] = batch;
-    }
-    return batch;
+    return toRouters
+        .computeIfAbsent(group, _ -> new Int2ObjectRBTreeMap<>())
+        .computeIfAbsent(
+            owner.peers().routerOf(key.high(), owner.layout()),
+            router ->
+                new JobBatch(
+                    job, router, new IntArrayList(group.members()).toIntArray(), isPatient));
   }
 }

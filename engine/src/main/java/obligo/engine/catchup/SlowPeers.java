@@ -81,6 +81,11 @@ final class SlowPeers implements Peers {
   }
 
   @Override
+  public int lanes() {
+    return peers.lanes();
+  }
+
+  @Override
   public boolean hasCredit(int participant) {
     return peers.hasCredit(participant);
   }

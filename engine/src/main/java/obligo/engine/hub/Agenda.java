@@ -90,6 +90,7 @@ final class Agenda {
   private final int cheapNames;
   private long overloadedUntilMs = Long.MIN_VALUE;
   private long workDone;
+  private long rowsSearched;
   private long batchBytes;
   private long matchesHeld;
   private long mostMatches;
@@ -104,7 +105,9 @@ final class Agenda {
 
   /** Has all the nodes of a row's place asked about it. */
   void forward(RoutedBatch batch, int row) {
-    for (int node : batch.rows().nodesOf(row)) {
+    int[] nodes = batch.rows().nodesOf(row);
+    rowsSearched += nodes.length > 1 ? nodes.length : 0;
+    for (int node : nodes) {
       forward(batch, row, node, batch.rows().from(row), batch.rows().to(row));
     }
   }
@@ -116,6 +119,7 @@ final class Agenda {
 
   /** The same for an epoch in which it has fed the key, which so many first bits set apart. */
   void fetch(RoutedBatch batch, int row, int node, long epoch, int bits) {
+    rowsSearched++;
     order(batch, Forwarding.FETCHES).add(batch, row, node, epoch, epoch, bits);
   }
 
@@ -227,6 +231,15 @@ final class Agenda {
 
   void charge(long parts) {
     workDone += parts;
+  }
+
+  /** See {@link Router#rowsSearched}. */
+  void countSearched(long rows) {
+    rowsSearched += rows;
+  }
+
+  long rowsSearched() {
+    return rowsSearched;
   }
 
   long workDone() {

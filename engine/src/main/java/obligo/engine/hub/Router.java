@@ -80,7 +80,7 @@ public final class Router implements Answerer {
   /** When this round stops routing the backlog, once it has begun to. */
   private long backlogUntilMs;
 
-  /** The router of one of so many partitions. */
+  /** The router of one of so many equal shares of the keys. */
   public Router(Peers peers, int partition, int partitions) {
     this(peers, partition, partitions, () -> HubLimits.USUAL);
   }
@@ -182,6 +182,14 @@ public final class Router implements Answerer {
     return agenda.workDone();
   }
 
+  /**
+   * A running count of the rows about groups that it has been asked, has been fed, and has asked of
+   * members. This is the part of its work that more routers would divide.
+   */
+  public long rowsSearched() {
+    return agenda.rowsSearched();
+  }
+
   /** The newest epoch that some node has told of, or -1. */
   public long newestEpoch() {
     return agenda.newestEpoch();
@@ -240,6 +248,7 @@ public final class Router implements Answerer {
     Map<Route, IntList> unserved = new LinkedHashMap<>();
     for (int row = 0; row < rows.size(); row++) {
       int[] nodes = rows.nodesOf(row);
+      agenda.countSearched(nodes.length > 1 ? 1 : 0);
       boolean mayBeFed =
           nodes.length > 1 && KeyDigest.partition(rows.keyHigh(row), partitions) == partition;
       Way way = mayBeFed ? wayOf(rows.questionOf(row)) : null;

@@ -22,6 +22,7 @@ import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.SavedEpochs;
 import obligo.model.Verdict;
+import obligo.transport.Gossip;
 import obligo.transport.Transport;
 import obligo.verdicts.pending.Doubts;
 import obligo.verdicts.pending.PendingInstances;
@@ -64,6 +65,11 @@ public final class LateMatches implements Doubts {
     var late = new LateMatches(self, pending, gossip);
     pending.heed(late);
     return late;
+  }
+
+  /** For a thread of a router that owns no instances, and only passes late events on. */
+  public static Gossip passingThrough(int self) {
+    return new LateGossip(self, null);
   }
 
   /** A node must call this before it answers a peer from what other nodes have answered. */

@@ -53,7 +53,7 @@ final class SlabAsker {
     this.inbox = inbox;
     key = new KeyDigest(context.plans().cache().digestSecret());
     singleNodes = new int[context.layout().capacity()][];
-    batches = new SlabBatch[context.layout().capacity()];
+    batches = new SlabBatch[context.layout().capacityWithLanes()];
     usualRows = new int[batches.length];
   }
 
@@ -148,13 +148,12 @@ final class SlabAsker {
     unsent.clear();
   }
 
-  /** All owners ask the same hub about a key at a group, so that it can ask the members once. */
   private SlabBatch batchFor(Slab slab, int[] place) {
     Layout layout = context.layout();
     int participant =
         place.length == 1
             ? context.peers().routeTo(place[0], key.high())
-            : layout.hub(KeyDigest.partition(key.high(), layout.partitions()));
+            : context.peers().routerOf(key.high(), layout);
     SlabBatch batch = batches[participant];
     if (batch == null) {
       int usual = usualRows[participant];

@@ -78,6 +78,10 @@ final class IncomingBatch implements Answerer.Reply {
     }
   }
 
+  int asker() {
+    return session.peer;
+  }
+
   boolean isFollowing() {
     return isFollowing;
   }

@@ -20,7 +20,6 @@ import obligo.protocol.Coverage;
 import obligo.protocol.Feed;
 import obligo.protocol.Fingerprints;
 import obligo.protocol.Frame;
-import obligo.protocol.KeyDigest;
 import obligo.protocol.Lasting;
 import obligo.protocol.Matches;
 import obligo.protocol.Notice;
@@ -154,6 +153,7 @@ public final class Sessions implements Peers {
   private long backlogUntilMs = Long.MIN_VALUE;
   private long oldestNews = NO_NEWS;
   private long relayedAtMs = Long.MIN_VALUE;
+  private int lanes;
   private long nowMs;
 
   public Sessions(
@@ -168,9 +168,9 @@ public final class Sessions implements Peers {
     this.layout = layout;
     this.self = self;
     this.host = host;
-    sessions = new Session[layout.capacity()];
+    sessions = new Session[layout.capacityWithLanes()];
     nextBatch = new long[sessions.length];
-    turns = new Turns(layout, self);
+    turns = new Turns(self);
     flows = new ThinFlows(layout);
     reasking = new Reasking(host.rowsAskedAgainAtOnce());
     transport = new Transport(layout, self, wire, new Streams());
@@ -197,7 +197,7 @@ public final class Sessions implements Peers {
         transport.spoil(peer, String.valueOf(malformed.getMessage()), nowMs);
       }
     }
-    if (layout.isHub(self)) {
+    if (layout.isHub(self) && !layout.isLane(self)) {
       reviewRelays();
     }
     reasking.release(nowMs, this::askForTheRest);
@@ -285,11 +285,24 @@ public final class Sessions implements Peers {
     if (node == self || !flows.isThin(node) || turns.areOver()) {
       return node;
     }
-    int ofKey = layout.hub(KeyDigest.partition(keyHigh, layout.partitions()));
+    int ofKey = routerOf(keyHigh, layout);
     if (with(ofKey).channel.guessesKeys()) {
       return ofKey;
     }
-    return flows.isWide() ? hubNear(node) : layout.hubOf(self);
+    int ofAHub = Math.max(1, lanes);
+    return flows.isWide()
+        ? layout.router(layout.partitionOf(hubNear(node)) * ofAHub + node % ofAHub, lanes)
+        : layout.hubOf(self);
+  }
+
+  /** What has been asked already stays with the routers that have it. */
+  public void setLanes(int count) {
+    lanes = count;
+  }
+
+  @Override
+  public int lanes() {
+    return lanes;
   }
 
   /**
@@ -428,6 +441,11 @@ public final class Sessions implements Peers {
       }
     }
     return true;
+  }
+
+  /** Who has asked a batch that these sessions gave their host. */
+  public int askerOf(Answerer.Reply reply) {
+    return ((IncomingBatch) reply).asker();
   }
 
   /** Notes how many epochs ago the windows of a new batch ended. */

@@ -1,10 +1,10 @@
 package obligo.engine.session;
 
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.Int2LongRBTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2LongSortedMap;
 import java.util.BitSet;
 import java.util.function.IntConsumer;
 import obligo.model.Epochs;
-import obligo.model.Layout;
 
 /**
  * When a node writes to hubs: once it has dealt with each odd epoch. All nodes do so at about the
@@ -25,14 +25,16 @@ final class Turns {
 
   private static final long NEVER = Long.MAX_VALUE;
 
-  private final Layout layout;
   private final int self;
 
   /** By the parity of an epoch, the nodes whose frames leave with it. */
   private final BitSet[] nodesDue = {new BitSet(), new BitSet()};
 
-  /** By partition, when what waits for its hub must leave. */
-  private final long[] dueMs;
+  /** By hub or lane for which something waits, when that must leave. */
+  private final Int2LongSortedMap dueMs = new Int2LongRBTreeMap();
+
+  /** The least of those. */
+  private long nextMs = NEVER;
 
   private long turn;
   private long reached;
@@ -42,11 +44,8 @@ final class Turns {
   /** When the wait for the odd epoch ends, if the last was even. Nothing waits for it twice. */
   private long turnByMs = NEVER;
 
-  Turns(Layout layout, int self) {
+  Turns(int self) {
     this.self = self;
-    this.layout = layout;
-    dueMs = new long[layout.partitions()];
-    Arrays.fill(dueMs, NEVER);
   }
 
   /** A hasty node has a turn with everybody after each epoch. */
@@ -55,8 +54,7 @@ final class Turns {
   }
 
   void sendBy(int hub, long timeMs) {
-    dueMs[layout.partitionOf(hub)] =
-        Math.min(dueMs[layout.partitionOf(hub)], Math.min(timeMs, turnByMs));
+    nextMs = Math.min(nextMs, dueMs.mergeLong(hub, Math.min(timeMs, turnByMs), Math::min));
   }
 
   void sendInTurn(int node) {
@@ -103,19 +101,21 @@ final class Turns {
     }
     if (epoch / 2 > turn || isExtraTurn) {
       turn = epoch / 2;
-      Arrays.setAll(dueMs, each -> dueMs[each] == NEVER ? NEVER : nowMs);
+      dueMs.int2LongEntrySet().forEach(each -> each.setValue(nowMs));
+      nextMs = dueMs.isEmpty() ? NEVER : nowMs;
     }
   }
 
   /** Gives each hub whose frames are to leave now, and returns when to call again. */
   long release(long nowMs, IntConsumer hubs) {
-    long nextMs = NEVER;
-    for (int partition = 0; partition < dueMs.length; partition++) {
-      if (dueMs[partition] <= nowMs) {
-        dueMs[partition] = NEVER;
-        hubs.accept(layout.hub(partition));
+    if (nextMs <= nowMs) {
+      for (int hub : dueMs.keySet().toIntArray()) {
+        if (dueMs.get(hub) <= nowMs) {
+          dueMs.remove(hub);
+          hubs.accept(hub);
+        }
       }
-      nextMs = Math.min(nextMs, dueMs[partition]);
+      nextMs = dueMs.values().longStream().min().orElse(NEVER);
     }
     return nextMs;
   }

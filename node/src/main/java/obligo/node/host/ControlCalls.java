@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * request = TAG is-passed-on (0 report | 1 process position has-seen-a-halt)
- * reply   = answer | position halt-reason count lost-process* cut*
+ * reply   = lanes answer | position halt-reason count lost-process* cut*
  * </pre>
  */
 final class ControlCalls {
@@ -100,6 +100,7 @@ final class ControlCalls {
   private final ProcessHealth health;
   private final AtomicInteger seatToCall;
   private volatile @Nullable ControlReplica replica;
+  private volatile int lanesSet = ControlState.LANES_AS_NEEDED;
 
   ControlCalls(String self, Cluster cluster, Transport transport, ProcessHealth health) {
     this.health = health;
@@ -130,6 +131,11 @@ final class ControlCalls {
     return Optional.ofNullable(replica);
   }
 
+  /** {@link ControlState#lanes}, as a hub of this process last heard. */
+  int lanesSet() {
+    return lanesSet;
+  }
+
   /** The link of a hub that runs on that thread. */
   ControlLink linkFor(Executor hubThread) {
     return (report, onAnswer) -> {
@@ -142,7 +148,10 @@ final class ControlCalls {
           /* isUrgent= */ true,
           seats.size(),
           reply -> {
-            ControlAnswer answer = ControlAnswer.parse(reply);
+            var in = new ByteReader(reply);
+            int lanes = (int) in.readZigzag();
+            ControlAnswer answer = ControlAnswer.parse(in.readRaw(in.remaining()));
+            lanesSet = ControlState.isLaneSetting(lanes) ? lanes : ControlState.LANES_AS_NEEDED;
             hubThread.execute(() -> onAnswer.accept(answer));
           });
     };
@@ -272,7 +281,15 @@ final class ControlCalls {
         throw new IOException("there is no partition " + report.partition());
       }
       requireCallerAmong(cluster.seats().of(cluster.layout().hub(report.partition())));
-      return passOn().orElseGet(() -> own.answer(report).thenApply(ControlAnswer::toBytes));
+      return passOn().orElseGet(() -> own.answer(report).thenApply(this::withLanes));
+    }
+
+    private byte[] withLanes(ControlAnswer answer) {
+      byte[] bytes = answer.toBytes();
+      var out = new ByteWriter();
+      out.writeZigzag(own.state().lanes());
+      out.writeRaw(bytes, 0, bytes.length);
+      return out.toByteArray();
     }
 
     /** Only the leader can tell that the log lacks a position, and not just this replica. */

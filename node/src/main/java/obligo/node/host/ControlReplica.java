@@ -126,6 +126,14 @@ public final class ControlReplica implements AutoCloseable {
         .orElse(Optional.of("the control log has yet to record it"));
   }
 
+  /**
+   * Records {@link ControlState#lanes}, if this replica leads, and waits. Returns why it has not.
+   */
+  public Optional<String> setLanes(int lanes) {
+    return this.<Optional<String>>ask((leading, done) -> leading.setLanes(lanes, done))
+        .orElse(Optional.of("the control log has yet to record it"));
+  }
+
   /** Why the control log does not serve, if this replica knows of more than a failover. */
   public Optional<String> whyHalted() {
     return state().haltReason().or(() -> log.join().whyHalted());

@@ -277,7 +277,7 @@ public final class Host implements AutoCloseable {
           Replica replica =
               cluster.layout().isHub(seat.participant())
                   ? new PartitionReplica(
-                      cluster, seat, deployment.settings(), opened, heap, wire, control)
+                      cluster, seat, deployment.settings(), opened, heap, packets::wire, control)
                   : new JournalReplica(
                       cluster,
                       seat,
@@ -424,12 +424,12 @@ public final class Host implements AutoCloseable {
   }
 
   private void deliver(Address from, Address to, byte[] packet) {
-    Replica replica = monitorsOf(to.participant());
+    Replica replica = monitorsOf(cluster.layout().hostOf(to.participant()));
     Wire wire = wires.get(to);
     if (wire != null && Relay.takes(packet)) {
       Relay.forward(cluster.layout(), to, from, packet, wire);
     } else if (replica != null && replica.mayHearOthers()) {
-      replica.monitors.deliver(from, packet);
+      replica.deliver(from, to, packet);
     }
   }
 

@@ -34,6 +34,11 @@ final class Inbox implements Executor {
     }
   }
 
+  /** A new inbox with one of so many equal parts of this one's room. */
+  Inbox part(int parts) {
+    return new Inbox(maxPacketBytes / parts);
+  }
+
   /** Queues the delivery of a packet of this length, if there is room. */
   boolean offerPacket(int length, Runnable delivery) {
     long cost = (long) length + ENTRY_BYTES;

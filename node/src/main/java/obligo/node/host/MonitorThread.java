@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import obligo.engine.CannotResume;
@@ -100,7 +101,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
   private volatile @Nullable Refusal refusal;
   private long beganMs;
   private long inspectedMs = -INSPECT_MS;
-  private long complainedMs = -MAX_PAUSE_MS;
+  private volatile long complainedMs = -MAX_PAUSE_MS;
 
   MonitorThread(int participant, IntFunction<String> names, ProcessHeap heap) {
     this.heap = heap;
@@ -151,9 +152,20 @@ final class MonitorThread implements Leadership, AutoCloseable {
   }
 
   void deliver(Address from, byte[] packet) {
+    deliver(from, packet, monitor -> monitor.receive(from, packet));
+  }
+
+  /** The same for a packet that the monitor is to take in another way. */
+  void deliver(Address from, byte[] packet, Consumer<Monitor> taking) {
     Running now = running;
-    if (now != null
-        && !now.inbox().offerPacket(packet.length, () -> receive(now.monitor(), from, packet))) {
+    if (now != null) {
+      offer(now.inbox(), from, packet, () -> taking.accept(now.monitor()));
+    }
+  }
+
+  /** Queues a packet for its monitor or one of that's lanes, and counts it if it is dropped. */
+  void offer(Inbox inbox, Address from, byte[] packet, Runnable taking) {
+    if (!inbox.offerPacket(packet.length, () -> receive(from, taking))) {
       droppedPackets.increment();
     }
   }
@@ -353,6 +365,11 @@ final class MonitorThread implements Leadership, AutoCloseable {
       logIsFull = monitor.logIsFull();
       postpones = monitor.postponesInstances();
     }
+    rest(inbox, startMs, dueMs);
+  }
+
+  /** Takes in what comes until the step after the one that began at this time. */
+  static void rest(Inbox inbox, long startMs, long dueMs) throws InterruptedException {
     inbox.runBurst(dueMs - nowMs());
     long restMs = Math.min(dueMs, startMs + BETWEEN_STEPS_MS) - nowMs();
     if (restMs > 0) {
@@ -384,9 +401,9 @@ final class MonitorThread implements Leadership, AutoCloseable {
     spoiled = now;
   }
 
-  private void receive(Monitor monitor, Address from, byte[] packet) {
+  private void receive(Address from, Runnable taking) {
     try {
-      monitor.receive(from, packet);
+      taking.run();
     } catch (BadInput malformed) {
       droppedPackets.increment();
       if (nowMs() - complainedMs >= MAX_PAUSE_MS) {
@@ -396,7 +413,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
     }
   }
 
-  private static long nowMs() {
+  static long nowMs() {
     return (System.nanoTime() - ORIGIN_NANOS) / 1_000_000;
   }
 }

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import obligo.control.ControlLink;
 import obligo.engine.HubMonitor;
@@ -28,6 +29,7 @@ import obligo.transport.Address;
 import obligo.transport.Wire;
 import obligo.verdicts.Partition;
 import obligo.verdicts.VerdictStateMachine;
+import org.jspecify.annotations.Nullable;
 
 /** A replica of a partition of the verdict log. While it leads, it is the partition's hub. */
 public final class PartitionReplica extends Replica {
@@ -43,13 +45,16 @@ public final class PartitionReplica extends Replica {
   private final VerdictCounter tally;
   private final RestoreCheck checked = new RestoreCheck();
 
+  /** Those of its latest monitor. */
+  private volatile @Nullable LaneThreads lanes;
+
   PartitionReplica(
       Cluster cluster,
       Address address,
       Settings settings,
       Store store,
       ProcessHeap heap,
-      Wire wire,
+      Function<Address, Wire> wires,
       ControlCalls control) {
     super(cluster, address, settings.tuning(), store, heap);
     log =
@@ -67,8 +72,31 @@ public final class PartitionReplica extends Replica {
     monitors.start(
         (term, inbox) -> {
           tally.resume();
-          return newHub(term, onOwnThread(term, inbox), control.linkFor(inbox), wire);
+          var threads =
+              new LaneThreads(
+                  cluster.layout(),
+                  monitors,
+                  inbox,
+                  lane -> wires.apply(new Address(lane, address.replica())),
+                  control::lanesSet);
+          lanes = threads;
+          return newHub(
+              term,
+              onOwnThread(term, inbox),
+              control.linkFor(inbox),
+              wires.apply(address),
+              threads);
         });
+  }
+
+  @Override
+  void deliver(Address from, Address to, byte[] packet) {
+    LaneThreads threads = lanes;
+    if (!cluster.layout().isLane(to.participant())) {
+      super.deliver(from, to, packet);
+    } else if (threads != null) {
+      threads.deliver(to.participant(), from, packet);
+    }
   }
 
   private Partition onOwnThread(long term, Inbox inbox) {
@@ -91,8 +119,9 @@ public final class PartitionReplica extends Replica {
     };
   }
 
-  private Monitor newHub(long term, Partition partition, ControlLink link, Wire wire) {
-    var hub = new HubMonitor(context(term, log.rulebook()), partition, link, wire);
+  private Monitor newHub(
+      long term, Partition partition, ControlLink link, Wire wire, LaneThreads threads) {
+    var hub = new HubMonitor(context(term, log.rulebook()), partition, link, wire, threads);
     if (!checked.isDone()) {
       hub.startCold(checked::finish);
     }

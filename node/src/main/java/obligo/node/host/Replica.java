@@ -104,6 +104,11 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica, S
     return own != null && own.isSatisfied();
   }
 
+  /** Takes a packet for its monitor, or for one of a hub's lanes. */
+  void deliver(Address from, Address to, byte[] packet) {
+    monitors.deliver(from, packet);
+  }
+
   /** Whether packets are passed to its monitor. */
   boolean mayHearOthers() {
     return isVouchedFor();

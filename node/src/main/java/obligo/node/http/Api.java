@@ -19,6 +19,7 @@ import obligo.node.deployment.Directory;
 import obligo.node.host.Host;
 import obligo.node.inquiry.Inquiry;
 import obligo.node.inquiry.NoSuchInstance;
+import obligo.node.report.RouterSetting;
 import obligo.node.report.RuleHistory;
 import obligo.node.security.Keyring;
 import org.slf4j.Logger;
@@ -61,6 +62,7 @@ public final class Api {
     Explanations explanations = new Explanations(host.cluster(), leaders, records);
     Finder finder = new Finder(host.cluster(), leaders);
     Rulebooks rules = new Rulebooks(host, peers, status);
+    var routers = new Routers(host, rules);
     BackupRequests backups = new BackupRequests(host);
     routes =
         List.of(
@@ -88,6 +90,8 @@ public final class Api {
                 (request, path) -> rules.show(request, Integer.parseInt(path.group(1)))),
             get(RuleHistory.PATH, OPERATOR, (request, _) -> rules.history(request)),
             post("/v1/rules", OPERATOR, (request, _) -> rules.change(request)),
+            get(RouterSetting.PATH, READER, (request, _) -> routers.show(request)),
+            post(RouterSetting.PATH, OPERATOR, (request, _) -> routers.change(request)),
             get("/v1/process", READER, (request, _) -> status.process(request)),
             get("/v1/processes", READER, (request, _) -> status.squad(request)),
             get("/v1/status", READER, (request, _) -> status.cluster(request)),

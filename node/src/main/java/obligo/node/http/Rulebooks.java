@@ -54,7 +54,7 @@ final class Rulebooks {
   private static final int MAX_BODY_BYTES = 40 << 20;
 
   /** What the leader does with a request. */
-  private interface Answer {
+  interface Answer {
     void send(Rulebook rulebook) throws IOException;
   }
 
@@ -117,7 +117,8 @@ final class Rulebooks {
     }
   }
 
-  private void serve(Request request, @Nullable String body, Answer answer) throws IOException {
+  /** Answers at the leader of the control log, to which any other process passes the request. */
+  void serve(Request request, @Nullable String body, Answer answer) throws IOException {
     Optional<Rulebook> confirmed = host.controlLog().flatMap(ControlReplica::confirmedRules);
     if (confirmed.isPresent()) {
       answer.send(confirmed.get());

@@ -3,6 +3,7 @@ package obligo.node.link;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
+import obligo.model.Layout;
 import obligo.node.deployment.Seats;
 import obligo.node.link.Frames.Frame;
 import obligo.transport.Address;
@@ -21,6 +22,7 @@ public final class PacketProtocol {
 
   private final Links links;
   private final Seats seats;
+  private final Layout layout;
   private final PacketRoutes routes;
   private final IntPredicate hasAStandIn;
   private final String self;
@@ -39,6 +41,7 @@ public final class PacketProtocol {
     this.hasAStandIn = hasAStandIn;
     this.links = links;
     this.seats = seats;
+    layout = seats.deployment().layout();
     this.self = links.credentials().process();
     this.receiver = receiver;
     routes = new PacketRoutes(seats);
@@ -74,7 +77,8 @@ public final class PacketProtocol {
   }
 
   private List<String> processesOf(int participant) {
-    return hasAStandIn.test(participant) ? seats.ofStandIn(participant) : seats.of(participant);
+    int host = layout.hostOf(participant);
+    return hasAStandIn.test(host) ? seats.ofStandIn(host) : seats.of(host);
   }
 
   private void post(Address from, Address to, String process, byte[] packet) {

@@ -2,12 +2,14 @@ package obligo.testbed.load;
 
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.IntStream;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualMonitor;
 
 /**
- * The processor time that each participant has used up to some moment, or between two.
+ * The processor time that each participant has used up to some moment, or between two. A hub's
+ * includes that of its lanes.
  *
  * @param chargedNanos virtual time, by the participant's capacity
  * @param monitorNanos real time of its monitor's thread
@@ -20,8 +22,10 @@ record CpuUsage(long[] chargedNanos, long[] monitorNanos, long[] stateMachineNan
     var layout = cluster.plan().layout();
     CpuUsage usage = none(layout.participants());
     for (int each = 0; each < layout.participants(); each++) {
-      usage.chargedNanos[each] = cluster.leader(each).map(VirtualMonitor::chargedNanos).orElse(0L);
-      usage.monitorNanos[each] = cluster.leader(each).map(VirtualMonitor::busyNanos).orElse(0L);
+      List<VirtualMonitor> threads =
+          cluster.leader(each).stream().flatMap(VirtualMonitor::threads).toList();
+      usage.chargedNanos[each] = threads.stream().mapToLong(VirtualMonitor::chargedNanos).sum();
+      usage.monitorNanos[each] = threads.stream().mapToLong(VirtualMonitor::busyNanos).sum();
       usage.stateMachineNanos[each] =
           layout.isHub(each) ? cluster.partitionOf(each).busyNanos() : 0;
     }

@@ -54,6 +54,8 @@ public enum Mode {
   SKEWED,
   /** As skewed, on every kind of random case, with {@link HarshFaults} too. */
   HARSH,
+  /** As harsh, while each hub tells its nodes of another number of lanes every few seconds. */
+  LANES,
   /** As changing, with {@link HarshFaults} too. */
   HARSH_CHANGING,
   /** As faulty, with {@link HarshFaults}, in a cluster whose first epoch has an unknown past. */
@@ -113,11 +115,15 @@ public enum Mode {
 
   /** Whether its runs have a {@link Skew}, and an {@link IdleCheck}. */
   boolean isSkewed() {
-    return this == GROUPS || this == SKEWED || this == HARSH;
+    return this == GROUPS || this == SKEWED || this == LANES || this == HARSH;
   }
 
   boolean isHarsh() {
-    return this == HARSH || this == HARSH_CHANGING || this == LATE_START || this == LOSSES;
+    return this == HARSH
+        || this == LANES
+        || this == HARSH_CHANGING
+        || this == LATE_START
+        || this == LOSSES;
   }
 
   boolean isSilent() {

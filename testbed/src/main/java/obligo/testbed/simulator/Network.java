@@ -3,11 +3,14 @@ package obligo.testbed.simulator;
 import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import obligo.backtest.Budget;
 import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.cli.traffic.Sites;
+import obligo.engine.LaneHost;
 import obligo.engine.catchup.CatchUpLimits;
 import obligo.engine.durable.rows.Durability;
 import obligo.engine.session.SessionMeter;
@@ -21,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** The links, disks and clocks of a simulated cluster that is spread over sites. */
 final class Network implements Conditions {
   private static final int STRAGGLER_MS = 8_000;
+  private static final int LANES_LAST_MS = 3_000;
   private static final int CONTROL_LOG = -1;
   private static final long COMMIT_ACROSS_SITES_MS = 50;
 
@@ -42,6 +46,7 @@ final class Network implements Conditions {
   private int rowsOfAShare = Durability.USUAL_ROWS_OF_A_SHARE;
   private @Nullable CatchUpLimits catchUpLimits;
   private int scratches;
+  private OptionalLong seedOfLanes = OptionalLong.empty();
 
   Network(Sites sites, Weather weather, Budget budget, Capacity capacity, Dice dice) {
     this.budget = budget;
@@ -216,6 +221,21 @@ final class Network implements Conditions {
     prefixBits = own.oneOf(1, 3, Durability.USUAL_PREFIX_BITS);
     rowsOfAShare =
         own.oneOf(1, 4, 16, Durability.USUAL_ROWS_OF_A_SHARE, Durability.USUAL_ROWS_OF_A_SHARE);
+  }
+
+  /** Random traces are small, so no hub would need lanes. */
+  void varyTheLanes(long seed) {
+    seedOfLanes = OptionalLong.of(seed);
+  }
+
+  /** Hubs that disagree are the worst case, though real ones do so only for a moment. */
+  @Override
+  public int lanesSet(Address hub, long nowMs) {
+    if (seedOfLanes.isEmpty()) {
+      return LaneHost.AS_NEEDED;
+    }
+    long draw = Objects.hash(seedOfLanes.getAsLong(), hub.participant(), nowMs / LANES_LAST_MS);
+    return new Dice(draw).oneOf(0, 1, 2, 4, 8);
   }
 
   @Override

@@ -114,6 +114,10 @@ final class Run {
     return this;
   }
 
+  void varyTheLanes() {
+    network.varyTheLanes(trouble.seed());
+  }
+
   /** Adds an {@link IdleCheck}, for a run whose rules do not change. */
   void checkIdleness(Trace trace) {
     idleCheck = new IdleCheck(time, cluster, ledgers, trace);

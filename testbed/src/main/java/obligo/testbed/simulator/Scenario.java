@@ -24,6 +24,7 @@ record Scenario(Mode mode, RandomCase workload, Trouble trouble, List<Change> ch
           case RENDEZVOUS, RENDEZVOUS_HEALTHY, RENDEZVOUS_SILENT -> RandomCase.keyed(seed);
           case RELAYED -> RandomCase.withThinFlows(seed);
           case GROUPS -> RandomCase.atGroups(seed);
+          case LANES -> seed % 2 == 0 ? RandomCase.keyed(seed) : RandomCase.atGroups(seed);
           case HARSH, LATE_START, LOSSES, LOST_SITE -> RandomCase.ofAnyKind(seed);
           default -> RandomCase.of(seed);
         };

@@ -60,6 +60,9 @@ final class Simulation {
     RuleSet rules = scenario.workload().compile();
     var run = new Run(rules, scenario.workload().batches(), scenario.trouble()).with(patience);
 
+    if (scenario.mode() == Mode.LANES) {
+      run.varyTheLanes();
+    }
     if (scenario.mode().isSkewed()) {
       run.checkIdleness(new Trace(scenario.workload().batches()));
     }

@@ -51,6 +51,7 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
               STARVED,
               SKEWED,
               HARSH,
+              LANES,
               HARSH_CHANGING,
               LATE_START,
               LOSSES,

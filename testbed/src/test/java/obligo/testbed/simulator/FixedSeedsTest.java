@@ -23,6 +23,7 @@ class FixedSeedsTest {
         "GROUPS",
         "SKEWED",
         "HARSH",
+        "LANES",
         "HARSH_CHANGING",
         "LATE_START",
         "LOSSES",

@@ -7,14 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import obligo.model.Layout;
 import obligo.planner.Need;
 import obligo.planner.Values;
 import obligo.protocol.Answers;
 import obligo.protocol.Coverage;
 import obligo.protocol.Frontier;
 import obligo.protocol.Gap;
-import obligo.protocol.KeyDigest;
 import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
@@ -49,10 +47,8 @@ public final class AskedRows {
       Values arguments,
       long from,
       long to) {
-    Layout layout = context.layout();
     boolean isGroup = nodes.length > 1;
-    int participant =
-        isGroup ? layout.hub(KeyDigest.partition(keyHigh, layout.partitions())) : nodes[0];
+    int participant = isGroup ? context.peers().routerOf(keyHigh, context.layout()) : nodes[0];
     Part part = byParticipant.computeIfAbsent(participant, _ -> new Part());
     Question asked = question;
     if (isGroup && question.need() != Need.EVENTS) {
