@@ -136,3 +136,41 @@ At full size, one run of `unaddressed` at bfc27c2 took at most 607 ms in second 
   two cores. Now any rehearsal is abandoned after 60 s, and says where it was.
 
 **What is left.** Some verdicts of the first seconds still take 500 to 700 ms at full size. A process that restarts does not rehearse, and new rules are not rehearsed. On a machine too slow to finish in 45 s, the rest is compiled under load.
+
+## Serving in half a minute
+
+At `299ac1fe`, 400 nodes served 150 s after their launch: each machine made a cache, and then its ten processes rehearsed together, of which 19 ended with no verdict at all.
+Thirty seconds of five cores are 150 s of processor time, and ten plain starts take half of that. A quiet process's rehearsal takes 17 s to save 1.4.
+
+**Does a cluster come on time within ten seconds if only busy processes rehearse, and briefly? And can its quiet processes afford the optimising compiler?** One machine that is otherwise busy cannot say.
+Twelve machines of five cores, each as full as at full size, can.
+
+**No.** These are one run each of Meridian with 120 nodes and 600,000 events a second. No variant made a cache, and every verdict was right.
+
+| who rehearses, and for how long | all serve after | the load begins at | worst delay | the 99th percentile is under 3 s from |
+| --- | --- | --- | --- | --- |
+| busy processes, 18 s | 60 s | 40 s | 81 s | not within 100 s |
+| busy processes, 40 s | 71 s | 80 s | 36 s | 45 s into the load |
+| all, 50 s | over 101 s | 100 s | 31 s | 45 s into the load |
+
+The first and last met their load before they served, so only the second shows a cold start alone. There the compilers took 12 of the 60 cores in the load's first 13 s.
+From the launch until the backlog had cleared, each took 125 s or more, which is about what the full rehearsal takes. **The work of compiling is the same whenever it is done, so the rehearsal stays as it was.**
+
+The floor is above the target. A plain start loads 10,000 classes, and took 6.5 s of processor time on a fast machine, a third of it for the rules. With no rehearsal, the slowest of these machines had its quiet processes listening after 38 s.
+Ten JVMs on a machine compile the same code ten times, and Java 25 cannot share that. A cache of compiled code, or several nodes in a process, would.
+
+One wait was needless: `obligo machine` first made the cache for `status` and the other commands, which left a machine three quarters idle for 8 to 12 s. It now does that in the background.
+
+### The optimising compiler for quiet processes
+
+Two clusters of Meridian, with 5 nodes and 20,000 events a second, ran at the same time on one busy machine. These are milliseconds a second for all eight processes, in one pair of runs.
+
+| minute | quick compiler alone | both compilers | of which compiling |
+| --- | --- | --- | --- |
+| 1 | 2,183 | 3,064 | 1,260 |
+| 3 | 1,775 | 1,899 | 340 |
+| 5 | 1,634 | 1,629 | 316 |
+| 7 | 1,707 | 1,378 | 159 |
+| 9 | 1,493 | 1,097 | 57 |
+
+So it costs about 25 s of processor time for each process, and after nine minutes saves over a quarter. A crowded machine still goes without: it is short of time in its first minute already, and a running JVM cannot be told to begin.
