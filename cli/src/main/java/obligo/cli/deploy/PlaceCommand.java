@@ -86,7 +86,7 @@ public final class PlaceCommand implements Subcommand {
   @Option(
       names = "--partitions",
       paramLabel = "N",
-      description = "At least so many partitions of the log. Default: one for every 50 nodes.")
+      description = "So many partitions of the log. Default: one for every 50 nodes, which up to 400 nodes is also the least.")
   int partitions = Placement.USUAL_PARTITIONS;
 
   @Mixin ClusterOptions options = new ClusterOptions();

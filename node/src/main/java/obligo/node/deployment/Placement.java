@@ -32,7 +32,10 @@ import obligo.transport.Address;
 public final class Placement {
   private static final int NODES_PER_PARTITION = 50;
 
-  /** As a number of partitions: no more than the number of nodes calls for. */
+  /** Fewer than usual are given on request only above this, where pairs of hubs cost much. */
+  private static final int PARTITIONS_NEVER_SPARED = 8;
+
+  /** As a number of partitions: as many as the number of nodes calls for. */
   public static final int USUAL_PARTITIONS = 0;
 
   /** From this rate on, a node's process deserves a large heap and the optimising compiler. */
@@ -101,7 +104,7 @@ public final class Placement {
       List<String> nodes,
       ToDoubleFunction<String> eventsPerSecond,
       List<Machine> machines,
-      int leastPartitions) {
+      int wantedPartitions) {
     ToDoubleFunction<String> cost = node -> cost(eventsPerSecond.applyAsDouble(node));
     List<String> order = nodes.stream().sorted(comparingDouble(cost).reversed()).toList();
     Map<String, List<Machine>> sites =
@@ -124,7 +127,7 @@ public final class Placement {
               deal(
                   costs,
                   here.size(),
-                  partitionsFor(ofSite.size(), nodes.size(), members.size(), leastPartitions));
+                  partitionsFor(ofSite.size(), nodes.size(), members.size(), wantedPartitions));
           for (int i = 0; i < chosen.length; i++) {
             String node = ofSite.get(i);
             homes.put(
@@ -160,9 +163,11 @@ public final class Placement {
     return IDLE_EVENTS_PER_SECOND + eventsPerSecond;
   }
 
-  private static int partitionsFor(int nodesOfSite, int nodes, int sites, int least) {
+  private static int partitionsFor(int nodesOfSite, int nodes, int sites, int wanted) {
+    float usual = nodesOfSite / (float) NODES_PER_PARTITION;
+    float least = Math.min(usual, PARTITIONS_NEVER_SPARED * nodesOfSite / (float) nodes);
     float share =
-        Math.max(nodesOfSite / (float) NODES_PER_PARTITION, least * nodesOfSite / (float) nodes);
+        wanted == USUAL_PARTITIONS ? usual : Math.max(least, wanted * nodesOfSite / (float) nodes);
     return Math.max(sites == 1 ? 2 : 1, Math.round(share));
   }
 
@@ -177,13 +182,13 @@ public final class Placement {
    * data in {@code data/NAME}, beside the deployment file.
    *
    * @param homes in the order of the topology
-   * @param leastPartitions shared among the sites, each of which rounds its share
+   * @param wantedPartitions shared among the sites, each of which rounds its share
    */
   public static Deployment plan(
       String rules,
       List<Home> homes,
       List<Machine> machines,
-      int leastPartitions,
+      int wantedPartitions,
       Settings settings,
       PortPlan ports) {
     if (homes.isEmpty() || machines.isEmpty()) {
@@ -207,7 +212,7 @@ public final class Placement {
             placement.addLog(
                 site,
                 members,
-                partitionsFor(members.size(), homes.size(), sites.size(), leastPartitions)));
+                partitionsFor(members.size(), homes.size(), sites.size(), wantedPartitions)));
     placement.addWitnesses(sites.keySet());
     List<Deployment.Partition> partitions =
         PartitionSeats.acrossSites(placement.partitions, placement.processes);

@@ -24,6 +24,18 @@ class PlacementTest {
           .toList();
 
   @ParameterizedTest
+  @CsvSource({"0,80", "40,40", "120,120"})
+  void fourThousandNodesGetThePartitionsThatAreAskedFor(int asked, int partitions) {
+    List<String> nodes = IntStream.range(0, 4_000).mapToObj(it -> "n" + it).toList();
+    var homes = Placement.spread(nodes, _ -> 0, SITE_BY_SITE, asked);
+
+    Deployment deployment =
+        Placement.plan(".", homes, SITE_BY_SITE, asked, Settings.DEFAULT, PortPlan.counting());
+
+    assertThat(deployment.partitions()).hasSize(partitions);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 40, 400})
   void oneMachineHasThreeLogProcessesWhateverItsNodes(int nodes) {
     Deployment deployment = plan(nodes, 0, 1, 1, Settings.DEFAULT);

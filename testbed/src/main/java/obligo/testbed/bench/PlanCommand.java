@@ -83,6 +83,9 @@ final class PlanCommand implements Callable<Integer> {
       description = "For the verdict log alone: three in each site.")
   List<String> forLog = new ArrayList<>();
 
+  @Option(names = "--partitions", paramLabel = "N", description = "As for ./obligo place.")
+  int partitions = Placement.USUAL_PARTITIONS;
+
   @Override
   public Integer call() throws IOException {
     Plan plan = options.plan();
@@ -99,10 +102,10 @@ final class PlanCommand implements Callable<Integer> {
     Meridian workload = plan.workload();
     var homes =
         all.size() == general.size() && mostNodes == Integer.MAX_VALUE
-            ? Homes.asPlaced(workload, all)
+            ? Homes.asPlaced(workload, all, partitions)
             : homesOnMachinesOfTheirKind(workload);
     Deployment placed =
-        Placement.plan(DataFolder.WORKLOAD, homes, all, settings, PortPlan.counting());
+        Placement.plan(DataFolder.WORKLOAD, homes, all, partitions, settings, PortPlan.counting());
     Deployment deployment = folder.create(workload.asFolder(), placed);
     folder.writeToken(folder.operatorToken(deployment));
     Documents.write(plan, data.resolve(PLAN_FILE));

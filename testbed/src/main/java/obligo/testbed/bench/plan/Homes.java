@@ -23,12 +23,12 @@ public final class Homes {
   }
 
   /** As {@code obligo place} would, which keeps room for the log. */
-  public static List<Home> asPlaced(Meridian workload, List<Machine> machines) {
+  public static List<Home> asPlaced(Meridian workload, List<Machine> machines, int partitions) {
     return Placement.spread(
         workload.topology().nodes(),
         node -> workload.rateAt(workload.topology().number(node).orElseThrow()),
         machines,
-        Placement.USUAL_PARTITIONS);
+        partitions);
   }
 
   /** Gives each node, from the busiest down, the machine with the least load. */
