@@ -86,7 +86,8 @@ public final class PlaceCommand implements Subcommand {
   @Option(
       names = "--partitions",
       paramLabel = "N",
-      description = "So many partitions of the log. Default: one for every 50 nodes, which up to 400 nodes is also the least.")
+      description =
+          "So many partitions of the log. Default: one for every 50 nodes, which up to 400 nodes is also the least.")
   int partitions = Placement.USUAL_PARTITIONS;
 
   @Mixin ClusterOptions options = new ClusterOptions();
