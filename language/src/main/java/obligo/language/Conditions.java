@@ -58,9 +58,14 @@ public final class Conditions {
           compare(read(left, facts), comparison, read(right, facts));
       case Condition.In(var value, boolean negated, var options) -> {
         Reading left = read(value, facts);
-        yield negated
-            ? all(options, option -> compare(left, Comparison.NOT_EQUAL, read(option, facts)))
-            : any(options, option -> compare(left, Comparison.EQUAL, read(option, facts)));
+        // What is absent is neither in a list nor out of it, so one is not the other's negation.
+        Comparison comparison = negated ? Comparison.NOT_EQUAL : Comparison.EQUAL;
+        Truth truth = Truth.of(negated);
+        for (int i = 0; i < options.size() && truth != Truth.of(!negated); i++) {
+          Truth next = compare(left, comparison, read(options.get(i), facts));
+          truth = negated ? truth.and(next) : truth.or(next);
+        }
+        yield truth;
       }
       case Condition.Like(var field, var pattern) -> {
         Reading reading = facts.read(field);
@@ -71,8 +76,8 @@ public final class Conditions {
       case Condition.Has(var field) -> isPresent(facts.read(field));
       case Condition.Before _, Condition.After _ -> facts.order(condition);
       case Condition.Negation(var operand) -> truth(operand, facts).not();
-      case Condition.All(var operands) -> all(operands, operand -> truth(operand, facts));
-      case Condition.Any(var operands) -> any(operands, operand -> truth(operand, facts));
+      case Condition.All(var operands) -> all(operands, facts);
+      case Condition.Any(var operands) -> any(operands, facts);
     };
   }
 
@@ -105,15 +110,19 @@ public final class Conditions {
     return reading == Missing.HIDDEN ? Truth.UNKNOWN : Truth.of(reading != Missing.ABSENT);
   }
 
-  private static <T> Truth all(List<T> parts, Function<T, Truth> truthOf) {
+  public static Truth all(List<Condition> conditions, Facts facts) {
     Truth all = Truth.TRUE;
-    for (int i = 0; i < parts.size() && all != Truth.FALSE; i++) {
-      all = all.and(truthOf.apply(parts.get(i)));
+    for (int i = 0; i < conditions.size() && all != Truth.FALSE; i++) {
+      all = all.and(truth(conditions.get(i), facts));
     }
     return all;
   }
 
-  private static <T> Truth any(List<T> parts, Function<T, Truth> truthOf) {
-    return all(parts, truthOf.andThen(Truth::not)).not();
+  private static Truth any(List<Condition> conditions, Facts facts) {
+    Truth any = Truth.FALSE;
+    for (int i = 0; i < conditions.size() && any != Truth.TRUE; i++) {
+      any = any.or(truth(conditions.get(i), facts));
+    }
+    return any;
   }
 }

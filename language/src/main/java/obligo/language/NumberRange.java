@@ -45,6 +45,14 @@ public record NumberRange(End least, End greatest) {
       return new End(unlimited, number.divide(divisor.number, 0, RoundingMode.FLOOR));
     }
 
+    private End min(End other) {
+      return compareTo(other) <= 0 ? this : other;
+    }
+
+    private End max(End other) {
+      return compareTo(other) >= 0 ? this : other;
+    }
+
     private int sign() {
       return unlimited + number.signum();
     }
@@ -79,13 +87,9 @@ public record NumberRange(End least, End greatest) {
           new NumberRange(
               least.plus(right.greatest.negated()), greatest.plus(right.least.negated()));
       case TIMES -> {
-        List<End> products =
-            List.of(
-                least.times(right.least),
-                least.times(right.greatest),
-                greatest.times(right.least),
-                greatest.times(right.greatest));
-        yield new NumberRange(Collections.min(products), Collections.max(products));
+        NumberRange one = times(right.least);
+        NumberRange other = right.isExact() ? one : times(right.greatest);
+        yield new NumberRange(one.least.min(other.least), one.greatest.max(other.greatest));
       }
       case DIVIDE -> new NumberRange(least.over(right.least), greatest.over(right.least));
       case REMAINDER ->
@@ -93,6 +97,12 @@ public record NumberRange(End least, End greatest) {
               ? exactly(least.number.subtract(least.over(right.least).times(right.least).number))
               : between(BigDecimal.ZERO, right.least.number.subtract(BigDecimal.ONE));
     };
+  }
+
+  private NumberRange times(End factor) {
+    End one = least.times(factor);
+    End other = isExact() ? one : greatest.times(factor);
+    return new NumberRange(one.min(other), one.max(other));
   }
 
   /** Looks only at the ends of the two ranges. */

@@ -15,10 +15,10 @@ public enum Truth {
   }
 
   public Truth and(Truth other) {
-    return compareTo(other) <= 0 ? this : other;
+    return ordinal() <= other.ordinal() ? this : other;
   }
 
   public Truth or(Truth other) {
-    return compareTo(other) >= 0 ? this : other;
+    return ordinal() >= other.ordinal() ? this : other;
   }
 }

@@ -16,13 +16,14 @@ final class Aggregates {
   private Aggregates() {}
 
   /** What is known now, and then each narrower range that silence would bring. */
-  static List<Estimate> estimates(
+  static Estimate[] estimates(
       Value.Aggregate aggregate, Span span, long epoch, Scope scope, Assumptions assumed) {
     SlotFacts facts = scope.slot(span.slot());
     if (aggregate instanceof Value.NodeCount(var atom)) {
       int among = scope.members(span.slot()).size();
       return new NodeCounts(facts, atom instanceof StateAtom, among, epoch, epoch)
-          .estimates(assumed);
+          .estimates(assumed)
+          .toArray(Estimate[]::new);
     }
     long from = epoch + span.from();
     long to = epoch + span.to();
@@ -30,8 +31,8 @@ final class Aggregates {
     Estimate now = new Estimate(TRUE, whileOpen(aggregate, value));
     long complete = assumed.answeredByAll(facts, from, to);
     return facts.hasGap(from, to)
-        ? List.of(now)
-        : List.of(now, new Estimate(complete, NumberRange.exactly(value)));
+        ? new Estimate[] {now}
+        : new Estimate[] {now, new Estimate(complete, NumberRange.exactly(value))};
   }
 
   /** The least or greatest of no matches counts as an end of the numbers, which no event had. */

@@ -46,7 +46,8 @@ record Assumptions(long gap, long[] barriers) {
       return answered(facts.heardFromAll(), to);
     }
     long all = TRUE;
-    for (Stretch each : facts.relevant()) {
+    for (int i = 0; i < facts.relevant().size(); i++) {
+      Stretch each = facts.relevant().get(i);
       if (each.meets(from, to)) {
         all = Math.min(all, answered(facts.heardFrom(each.node()), Math.min(to, each.to())));
       }

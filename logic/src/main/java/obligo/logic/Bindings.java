@@ -44,8 +44,8 @@ public record Bindings(int depth, Occurrence event, @Nullable Bindings outer) {
 
   /** Whether an event, or a stand-in, passes all of these tests. */
   public Truth test(List<Condition> tests, Occurrence own) {
-    return Conditions.truth(
-        new Condition.All(tests),
+    return Conditions.all(
+        tests,
         new Conditions.Facts() {
           @Override
           public Reading read(Value leaf) {

@@ -14,12 +14,15 @@ import obligo.logic.Formula.Holds;
 import obligo.logic.Formula.Span;
 
 /** Judges a {@link Holds}: its aggregates narrow as watermarks pass, until that settles it. */
-final class ConditionJudge {
+final class ConditionJudge implements Conditions.Facts {
   private final List<Span> spans;
   private final Condition condition;
   private final List<Value.Aggregate> aggregates;
   private final Scope scope;
   private final Assumptions assumed;
+
+  /** For each aggregate, its range at the certainty that is being tried. */
+  private final NumberRange[] ranges;
 
   ConditionJudge(Holds formula, Scope scope, Assumptions assumed) {
     this.scope = scope;
@@ -27,18 +30,18 @@ final class ConditionJudge {
     spans = formula.spans();
     condition = scope.glossary().conditions().get(formula.condition());
     aggregates = scope.glossary().aggregates().get(formula.condition());
+    ranges = new NumberRange[spans.size()];
   }
 
   long at(long epoch) {
-    List<List<Estimate>> estimates = new ArrayList<>();
-    for (int i = 0; i < spans.size(); i++) {
-      estimates.add(Aggregates.estimates(aggregates.get(i), spans.get(i), epoch, scope, assumed));
+    var estimates = new Estimate[ranges.length][];
+    for (int i = 0; i < ranges.length; i++) {
+      estimates[i] = Aggregates.estimates(aggregates.get(i), spans.get(i), epoch, scope, assumed);
     }
-    NumberRange[] ranges = new NumberRange[spans.size()];
     for (long level = TRUE; ; ) {
       long next = UNKNOWN;
       for (int i = 0; i < ranges.length; i++) {
-        for (Estimate estimate : estimates.get(i)) {
+        for (Estimate estimate : estimates[i]) {
           if (estimate.certainty() >= level) {
             ranges[i] = estimate.range();
           } else {
@@ -46,7 +49,7 @@ final class ConditionJudge {
           }
         }
       }
-      Truth truth = truth(ranges);
+      Truth truth = Conditions.truth(condition, this);
       if (truth != Truth.UNKNOWN) {
         return truth == Truth.TRUE ? level : -level;
       }
@@ -58,13 +61,15 @@ final class ConditionJudge {
     }
   }
 
-  private Truth truth(NumberRange[] ranges) {
-    return Conditions.truth(
-        condition,
-        leaf ->
-            leaf instanceof Value.Aggregate aggregate
-                ? new Conditions.Numeric(ranges[aggregates.indexOf(aggregate)])
-                : scope.bindings().read(leaf));
+  @Override
+  @SuppressWarnings("ReferenceEquality") // They are the condition's own, and equals reads it all.
+  public Conditions.Reading read(Value leaf) {
+    for (int i = 0; i < ranges.length; i++) {
+      if (aggregates.get(i) == leaf) {
+        return new Conditions.Numeric(ranges[i]);
+      }
+    }
+    return scope.bindings().read(leaf);
   }
 
   private long ended(long epoch) {

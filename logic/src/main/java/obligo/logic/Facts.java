@@ -1,5 +1,6 @@
 package obligo.logic;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -147,8 +148,12 @@ public final class Facts {
   }
 
   /** The events that have been reported for a slot of the formula, in all its steps. */
-  public Stream<Occurrence> events(int slot) {
-    return answering(slot).stream().flatMap(each -> slot(each).events(0, Epochs.FOREVER).stream());
+  public List<Occurrence> events(int slot) {
+    List<Occurrence> all = new ArrayList<>();
+    for (int each : answering(slot)) {
+      all.addAll(slot(each).events(0, Epochs.FOREVER));
+    }
+    return all;
   }
 
   /** Those that one use of the slot reads, in some of its steps. */
@@ -196,7 +201,11 @@ public final class Facts {
 
   /** How many matches, changes and gaps are held. */
   public int size() {
-    return Arrays.stream(slots, 0, size).mapToInt(SlotFacts::size).sum();
+    int sum = 0;
+    for (int slot = 0; slot < size; slot++) {
+      sum += slots[slot].size();
+    }
+    return sum;
   }
 
   public int size(int slot) {
@@ -238,10 +247,13 @@ public final class Facts {
     if (isAskedItself(slot)) {
       return List.of(slot);
     }
-    return Objects.requireNonNull(glossary).steps().entrySet().stream()
-        .filter(step -> step.getKey().slot() == slot)
-        .map(step -> step.getValue())
-        .sorted()
-        .toList();
+    List<Integer> answering = new ArrayList<>();
+    for (var step : Objects.requireNonNull(glossary).steps().entrySet()) {
+      if (step.getKey().slot() == slot) {
+        answering.add(step.getValue());
+      }
+    }
+    answering.sort(null);
+    return answering;
   }
 }

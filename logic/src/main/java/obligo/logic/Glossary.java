@@ -104,6 +104,11 @@ public record Glossary(
   }
 
   public Step step(int slot, Bindings bindings) {
-    return new Step(slot, atoms.get(slot).follows().stream().map(bindings::read).toList());
+    List<Value> follows = atoms.get(slot).follows();
+    var values = new Reading[follows.size()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = bindings.read(follows.get(i));
+    }
+    return new Step(slot, List.of(values));
   }
 }

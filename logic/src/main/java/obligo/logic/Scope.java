@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An instance's facts as its atoms see them while certain events are bound. */
 final class Scope {
+  private static final Comparator<Occurrence> BY_EPOCH = Comparator.comparingLong(Occurrence::epoch);
+
   private final Facts facts;
   private final Glossary glossary;
   private final Bindings bindings;
@@ -49,16 +51,28 @@ final class Scope {
   }
 
   private SlotFacts view(int slot, Entry atom) {
-    List<Stretch> relevant = relevant(atom, members(slot));
-    if (relevant.isEmpty()
-        || atom.named().stream().anyMatch(each -> bindings.get(each.depth()).event() == null)) {
+    List<Stretch> relevant = relevant(slot, atom);
+    if (relevant.isEmpty() || namesAStandIn(atom)) {
       return SlotFacts.blind(facts.earliest()).narrowed(relevant, null);
     }
     SlotFacts answered = facts.slot(atom.follows().isEmpty() ? slot : slotOfStep(slot));
     if (atom.ownersTests().isEmpty()) {
-      return relevant.equals(SlotFacts.ALL_EPOCHS) ? answered : answered.narrowed(relevant, null);
+      return isAll(relevant) ? answered : answered.narrowed(relevant, null);
     }
     return answered.narrowed(relevant, event -> bindings.test(atom.ownersTests(), event));
+  }
+
+  private static boolean isAll(List<Stretch> epochs) {
+    return epochs.size() == 1 && epochs.get(0).from() == -FOREVER && epochs.get(0).to() == FOREVER;
+  }
+
+  private boolean namesAStandIn(Entry atom) {
+    for (int i = 0; i < atom.named().size(); i++) {
+      if (bindings.get(atom.named().get(i).depth()).event() == null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private int slotOfStep(int slot) {
@@ -86,7 +100,8 @@ final class Scope {
   }
 
   /** Where a stand-in is not ruled out. That can change only at the epochs of bound events. */
-  private List<Stretch> relevant(Entry atom, List<Integer> members) {
+  private List<Stretch> relevant(int slot, Entry atom) {
+    List<Integer> members = members(slot);
     if (members.isEmpty() || atom.tests().isEmpty()) {
       return members.isEmpty() ? List.of() : SlotFacts.ALL_EPOCHS;
     }
@@ -94,7 +109,7 @@ final class Scope {
       return mayMatch(atom, EVERY_NODE, 0) ? SlotFacts.ALL_EPOCHS : List.of();
     }
     List<Occurrence> bound = bindings.all();
-    bound.sort(Comparator.comparingLong(Occurrence::epoch));
+    bound.sort(BY_EPOCH);
     List<Stretch> found = new ArrayList<>();
     long from = -FOREVER;
     for (Occurrence event : bound) {
@@ -116,14 +131,14 @@ final class Scope {
   /** Only the nodes of bound events can differ from the rest. */
   private void addEpoch(
       List<Stretch> found, Entry atom, List<Integer> members, List<Occurrence> bound, long epoch) {
-    boolean elsewhere = mayMatch(atom, EVERY_NODE, epoch);
+    boolean elsewhere = members.size() > 1 && mayMatch(atom, EVERY_NODE, epoch);
     List<Stretch> nodes = new ArrayList<>(members.size());
     for (int node : members) {
       boolean isBound = false;
       for (Occurrence event : bound) {
         isBound |= event.node() == node;
       }
-      if (isBound ? mayMatch(atom, node, epoch) : elsewhere) {
+      if (isBound || members.size() == 1 ? mayMatch(atom, node, epoch) : elsewhere) {
         nodes.add(new Stretch(node, epoch, epoch));
       }
     }

@@ -2,6 +2,8 @@ package obligo.logic;
 
 import static java.util.Objects.requireNonNull;
 
+import obligo.language.Value.Summary;
+import java.util.Collections;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.math.BigDecimal;
 import java.util.Map;
@@ -21,9 +23,9 @@ final class SlidingSummary {
   private final Field field;
 
   /** How often the window has each value, for a count of the different ones or for an extreme. */
-  private final Map<Literal, Integer> values = new Object2IntOpenHashMap<>(0);
+  private final Map<Literal, Integer> values;
 
-  private final NavigableMap<Long, Integer> words = new TreeMap<>();
+  private final NavigableMap<Long, Integer> words;
   private BigDecimal sum;
   private long from;
   private long to = -1;
@@ -32,6 +34,17 @@ final class SlidingSummary {
     this.aggregate = aggregate;
     field = aggregate.field();
     sum = field.number(0);
+    boolean isASum = aggregate.summary() == Summary.SUM;
+    values = isASum ? Map.of() : new Object2IntOpenHashMap<>(0);
+    words = isASum ? Collections.emptyNavigableMap() : new TreeMap<>();
+  }
+
+  /** Two aggregates of one slot may differ in their windows alone, and each keeps its own. */
+  boolean isOf(FieldSummary other) {
+    return aggregate.summary() == other.summary()
+        && field.slot() == other.field().slot()
+        && field.type() == other.field().type()
+        && aggregate.window().equals(other.window());
   }
 
   /** The facts must have {@linkplain #note noted} all their changes here. */
@@ -60,7 +73,10 @@ final class SlidingSummary {
 
   private void count(SlotFacts facts, long first, long last, int change) {
     if (first <= last) {
-      facts.events(first, last).forEach(match -> count(match, change));
+      Rows rows = facts.rows();
+      for (int row = rows.firstFrom(first), end = rows.firstFrom(last + 1); row < end; row++) {
+        count(facts.eventOf(row), change);
+      }
     }
   }
 
@@ -71,8 +87,8 @@ final class SlidingSummary {
     }
     switch (aggregate.summary()) {
       case SUM -> {
-        BigDecimal amount =
-            field.number(event.words()[field.slot()]).multiply(BigDecimal.valueOf(match.times()));
+        BigDecimal amount = field.number(event.words()[field.slot()]);
+        amount = match.times() == 1 ? amount : amount.multiply(BigDecimal.valueOf(match.times()));
         sum = change > 0 ? sum.add(amount) : sum.subtract(amount);
       }
       case MIN, MAX -> count(words, event.words()[field.slot()], change);

@@ -27,13 +27,13 @@ final class SlotFacts {
   private final long earliest;
   private final List<Stretch> gaps = new ArrayList<>();
   private final List<Late> late = new ArrayList<>();
-  private Rows rows = new Rows();
+  private Rows rows;
 
   /** The matches that came one by one. The detail of a row is the place of its event here. */
-  private List<Occurrence> events = new ArrayList<>();
+  private List<Occurrence> events;
 
   /** Each as it was last read, so that the next epoch's instance need not read all again. */
-  private Map<FieldSummary, SlidingSummary> summaries = new Object2ObjectArrayMap<>();
+  private final List<SlidingSummary> summaries;
 
   private @Nullable List<Stretch> relevant;
   private boolean ofState;
@@ -42,7 +42,14 @@ final class SlotFacts {
   private long heardFromAll;
 
   SlotFacts(long earliest) {
+    this(earliest, new Rows(), new ArrayList<>(), new ArrayList<>());
+  }
+
+  private SlotFacts(long earliest, Rows rows, List<Occurrence> events, List<SlidingSummary> summaries) {
     this.earliest = earliest;
+    this.rows = rows;
+    this.events = events;
+    this.summaries = summaries;
   }
 
   /** What an atom sees that names a hidden field: nothing saved, and no epoch complete. */
@@ -55,12 +62,15 @@ final class SlotFacts {
 
   /** These facts as an atom sees them that can match only in some epochs, and only some events. */
   SlotFacts narrowed(List<Stretch> epochs, @Nullable Function<Occurrence, Truth> filter) {
-    SlotFacts view = new SlotFacts(earliest);
+    SlotFacts view = filter != null || epochs.isEmpty() ? new SlotFacts(earliest) : new SlotFacts(earliest, rows, events, summaries);
     view.relevant = epochs;
     view.ofState = ofState;
     view.heard(heard);
-    late.forEach(each -> view.late(each.node(), each.through()));
-    for (Stretch kept : epochs) {
+    for (int i = 0; i < late.size(); i++) {
+      view.late(late.get(i).node(), late.get(i).through());
+    }
+    for (int i = 0; i < epochs.size() && !gaps.isEmpty(); i++) {
+      Stretch kept = epochs.get(i);
       for (Stretch gap : gaps) {
         if (kept.node() == EVERY_NODE || gap.holds(kept.node(), kept.from())) {
           int node = kept.node() == EVERY_NODE ? gap.node() : kept.node();
@@ -77,10 +87,6 @@ final class SlotFacts {
           case FALSE -> {}
         }
       }
-    } else if (!epochs.isEmpty()) {
-      view.rows = rows;
-      view.events = events;
-      view.summaries = summaries;
     }
     return view;
   }
@@ -120,9 +126,9 @@ final class SlotFacts {
   }
 
   long heardFrom(int node) {
-    for (Late each : late) {
-      if (each.node() == node) {
-        return each.through();
+    for (int i = 0; i < late.size(); i++) {
+      if (late.get(i).node() == node) {
+        return late.get(i).through();
       }
     }
     return node == Facts.ANY_NODE || node == EVERY_NODE ? heardFromAll : heard;
@@ -187,13 +193,19 @@ final class SlotFacts {
   }
 
   private void note(Occurrence event, int change) {
-    if (!summaries.isEmpty()) {
-      summaries.values().forEach(summary -> summary.note(event, change));
+    for (int i = 0; i < summaries.size(); i++) {
+      summaries.get(i).note(event, change);
     }
   }
 
   BigDecimal summarize(FieldSummary aggregate, long from, long to) {
-    return summaries.computeIfAbsent(aggregate, SlidingSummary::new).over(from, to, this);
+    for (int i = 0; i < summaries.size(); i++) {
+      if (summaries.get(i).isOf(aggregate)) {
+        return summaries.get(i).over(from, to, this);
+      }
+    }
+    summaries.add(new SlidingSummary(aggregate));
+    return summaries.getLast().over(from, to, this);
   }
 
   /** Puts other events in place of each epoch's own, through an epoch. */
@@ -219,14 +231,18 @@ final class SlotFacts {
 
   /** The events of these epochs, in the order of their epochs. */
   List<Occurrence> events(long from, long to) {
+    List<Occurrence> found = new ArrayList<>();
+    for (int row = rows.firstFrom(from), end = rows.firstFrom(to + 1); row < end; row++) {
+      found.add(eventOf(row));
+    }
+    return found;
+  }
+
+  Occurrence eventOf(int row) {
     if (events.size() != rows.size()) {
       throw new IllegalStateException("a slot whose events are read was given only counts");
     }
-    List<Occurrence> found = new ArrayList<>();
-    for (int row = rows.firstFrom(from), end = rows.firstFrom(to + 1); row < end; row++) {
-      found.add(events.get((int) rows.detail(row)));
-    }
-    return found;
+    return events.get((int) rows.detail(row));
   }
 
   void change(int node, long epoch, long deltaOn, long deltaUnknown) {

@@ -95,7 +95,7 @@ final class RuleCompiler implements Lowering.Numbering {
         Glossary.isNeeded(formula, entries)
             ? new Glossary(conditions, entries, nodes.size())
             : null,
-        templates.isEmpty() ? Steps.NONE : new Steps(templates, binders(order), nodes, List.of()));
+        templates.isEmpty() ? Steps.NONE : new Steps(templates, binders(order), nodes));
   }
 
   private Map<Steps.Reference, Set<Integer>> binders(List<Integer> order) {

@@ -65,7 +65,7 @@ public record RulePlan(
             formula,
             List.copyOf(lookups.subList(0, firstStep())),
             glossary.with(Map.of()),
-            new Steps(steps.templates(), steps.binders(), steps.nodes(), List.of()));
+            steps.causedBy(List.of()));
   }
 
   /** The slot of the formula that a lookup answers for. That of a step is its template's. */

@@ -2,6 +2,8 @@ package obligo.planner;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.IntImmutableList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,15 +30,31 @@ import obligo.model.Topology;
  *
  * @param templates their lookups, with those parts still open
  * @param binders the slots whose matches each inner variable of a template is bound to
+ * @param binderSlots all those slots, each once
  * @param nodes the names of all nodes
  * @param causes for each lookup that one instance has added, an event that called for it
  */
 public record Steps(
     List<Lookup> templates,
     Map<Reference, Set<Integer>> binders,
+    IntList binderSlots,
     List<String> nodes,
     List<Occurrence> causes) {
-  static final Steps NONE = new Steps(List.of(), Map.of(), List.of(), List.of());
+  static final Steps NONE = new Steps(List.of(), Map.of(), List.of());
+
+  /** Those of a rule, before any instance has added a step. */
+  Steps(List<Lookup> templates, Map<Reference, Set<Integer>> binders, List<String> nodes) {
+    this(
+        templates,
+        binders,
+        new IntImmutableList(binders.values().stream().flatMap(Set::stream).distinct().toList()),
+        nodes,
+        List.of());
+  }
+
+  Steps causedBy(List<Occurrence> events) {
+    return new Steps(templates, binders, binderSlots, nodes, List.copyOf(events));
+  }
 
   /** A variable as one template sees it. Binders side by side may give theirs the same name. */
   public record Reference(int template, int depth) {}
@@ -62,14 +80,14 @@ public record Steps(
 
   RulePlan extend(RulePlan rule, Facts facts) {
     Glossary old = requireNonNull(rule.glossary());
-    Map<Glossary.Step, Integer> slots = new HashMap<>(old.steps());
+    Map<Glossary.Step, Integer> slots = old.steps();
     List<Lookup> lookups = new ArrayList<>(rule.lookups());
     List<Occurrence> allCauses = new ArrayList<>(causes);
-
     for (Lookup template : templates) {
-      for (Bindings bindings : choices(template.slot(), old, facts, facts::events)) {
+      for (Bindings bindings : choices(template.slot(), old, facts, Facts::events)) {
         Glossary.Step step = old.step(template.slot(), bindings);
         if (!step.values().contains(Conditions.Missing.ABSENT) && !slots.containsKey(step)) {
+          slots = lookups.size() == rule.lookups().size() ? new HashMap<>(slots) : slots;
           slots.put(step, lookups.size());
           lookups.add(filledIn(template, lookups.size(), bindings));
           allCauses.add(bindings.event());
@@ -81,9 +99,8 @@ public record Steps(
     }
     Glossary glossary = old.with(slots);
     facts.extend(glossary, lookups.size());
-    var steps = new Steps(templates, binders, nodes, List.copyOf(allCauses));
     return new RulePlan(
-        rule.number(), rule.source(), rule.formula(), List.copyOf(lookups), glossary, steps);
+        rule.number(), rule.source(), rule.formula(), List.copyOf(lookups), glossary, causedBy(allCauses));
   }
 
   /**
@@ -97,11 +114,11 @@ public record Steps(
     Glossary glossary = requireNonNull(rule.glossary());
     List<SlotUse> uses = SlotUse.of(formula, epoch, epoch);
     Map<Integer, Occurrence> own = new HashMap<>();
-    IntFunction<Stream<Occurrence>> read =
-        slot ->
+    EventsOfSlots read =
+        (_, slot) ->
             uses.stream()
                 .filter(use -> use.slot() == slot)
-                .flatMap(use -> facts.events(use, own::containsKey));
+                .flatMap(use -> facts.events(use, own::containsKey)).toList();
     for (int known = -1; known < own.size(); ) {
       known = own.size();
       for (Lookup template : templates) {
@@ -116,15 +133,23 @@ public record Steps(
     return own;
   }
 
+  @FunctionalInterface
+  private interface EventsOfSlots {
+    List<Occurrence> of(Facts facts, int slot);
+  }
+
   /** Every way to bind the inner variables that a template follows to the events of their slots. */
   private List<Bindings> choices(
-      int template, Glossary glossary, Facts facts, IntFunction<Stream<Occurrence>> eventsOf) {
+      int template, Glossary glossary, Facts facts, EventsOfSlots events) {
     List<Bindings> choices = List.of(facts.bindings());
     for (Variable variable : glossary.atoms().get(template).leaders()) {
       List<Bindings> longer = new ArrayList<>();
+      Set<Integer> slots = binders.getOrDefault(new Reference(template, variable.depth()), Set.of());
       for (Bindings outer : choices) {
-        for (int slot : binders.getOrDefault(new Reference(template, variable.depth()), Set.of())) {
-          eventsOf.apply(slot).forEach(each -> longer.add(outer.with(variable.depth(), each)));
+        for (int slot : slots) {
+          for (Occurrence event : events.of(facts, slot)) {
+            longer.add(outer.with(variable.depth(), event));
+          }
         }
       }
       choices = longer;

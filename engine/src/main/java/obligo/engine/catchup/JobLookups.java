@@ -1,5 +1,6 @@
 package obligo.engine.catchup;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -106,25 +107,16 @@ final class JobLookups {
   /** The most matches that one of its lookups has, of those that call for steps. */
   int mostBinders(int row) {
     RulePlan rule = rows.rule[row];
-    return rule.steps().isEmpty()
-        ? 0
-        : bindersOf(rule)
-            .map(
-                slot -> {
-                  JobBatch batch = batchOf(row, slot);
-                  return batch == null
-                      ? 0
-                      : batch.asked.matchesOf(obligationOf(row, slot), Integer.MAX_VALUE);
-                })
-            .reduce(0, Math::max);
-  }
-
-  private static IntStream bindersOf(RulePlan rule) {
-    return rule.steps().binders().values().stream()
-        .flatMap(Set::stream)
-        .mapToInt(Integer::intValue)
-        .filter(slot -> slot < rule.firstStep())
-        .distinct();
+    IntList binders = rule.steps().binderSlots();
+    int most = 0;
+    for (int i = 0; i < binders.size(); i++) {
+      int slot = binders.getInt(i);
+      JobBatch batch = slot < rule.firstStep() ? batchOf(row, slot) : null;
+      if (batch != null) {
+        most = Math.max(most, batch.asked.matchesOf(obligationOf(row, slot), Integer.MAX_VALUE));
+      }
+    }
+    return most;
   }
 
   /** Fills the facts, and asks whatever the instance has not asked yet, later steps included. */
@@ -172,7 +164,7 @@ final class JobLookups {
   static long lagOf(RulePlan rule) {
     long last = rule.steps().templates().stream().mapToLong(Lookup::last).max().orElse(0);
     long lastOfABinder =
-        bindersOf(rule).mapToLong(slot -> rule.lookups().get(slot).last()).reduce(last, Math::min);
+        rule.steps().binderSlots().intStream().filter(slot -> slot < rule.firstStep()).mapToLong(slot -> rule.lookups().get(slot).last()).reduce(last, Math::min);
     return last == Epochs.FOREVER ? 0 : last - lastOfABinder;
   }
 
