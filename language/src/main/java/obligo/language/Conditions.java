@@ -1,7 +1,6 @@
 package obligo.language;
 
 import java.util.List;
-import java.util.function.Function;
 import obligo.model.Event;
 import obligo.model.Field;
 import obligo.model.FieldType;

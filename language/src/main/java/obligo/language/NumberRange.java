@@ -2,8 +2,6 @@ package obligo.language;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.util.Collections;
-import java.util.List;
 
 /** All that is known of a number: the least and the greatest that it can be. Nothing overflows. */
 public record NumberRange(End least, End greatest) {

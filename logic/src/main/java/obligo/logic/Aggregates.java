@@ -3,7 +3,6 @@ package obligo.logic;
 import static obligo.logic.Certainty.TRUE;
 
 import java.math.BigDecimal;
-import java.util.List;
 import obligo.language.Formula.StateAtom;
 import obligo.language.NumberRange;
 import obligo.language.Value;

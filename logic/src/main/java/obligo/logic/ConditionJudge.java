@@ -3,7 +3,6 @@ package obligo.logic;
 import static obligo.logic.Certainty.TRUE;
 import static obligo.logic.Certainty.UNKNOWN;
 
-import java.util.ArrayList;
 import java.util.List;
 import obligo.language.Condition;
 import obligo.language.Conditions;

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An instance's facts as its atoms see them while certain events are bound. */
 final class Scope {
-  private static final Comparator<Occurrence> BY_EPOCH = Comparator.comparingLong(Occurrence::epoch);
+  private static final Comparator<Occurrence> BY_EPOCH =
+      Comparator.comparingLong(Occurrence::epoch);
 
   private final Facts facts;
   private final Glossary glossary;
@@ -138,7 +139,7 @@ final class Scope {
       for (Occurrence event : bound) {
         isBound |= event.node() == node;
       }
-      if (isBound || members.size() == 1 ? mayMatch(atom, node, epoch) : elsewhere) {
+      if ((isBound || members.size() == 1) ? mayMatch(atom, node, epoch) : elsewhere) {
         nodes.add(new Stretch(node, epoch, epoch));
       }
     }

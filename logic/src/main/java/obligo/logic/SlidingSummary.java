@@ -2,15 +2,15 @@ package obligo.logic;
 
 import static java.util.Objects.requireNonNull;
 
-import obligo.language.Value.Summary;
-import java.util.Collections;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.math.BigDecimal;
+import java.util.Collections;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import obligo.language.Literal;
 import obligo.language.Value.FieldSummary;
+import obligo.language.Value.Summary;
 import obligo.model.Event;
 import obligo.model.Field;
 

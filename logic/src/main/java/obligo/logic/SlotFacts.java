@@ -3,7 +3,6 @@ package obligo.logic;
 import static obligo.logic.Stretch.EVERY_NODE;
 import static obligo.model.Epochs.FOREVER;
 
-import it.unimi.dsi.fastutil.objects.Object2ObjectArrayMap;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +44,8 @@ final class SlotFacts {
     this(earliest, new Rows(), new ArrayList<>(), new ArrayList<>());
   }
 
-  private SlotFacts(long earliest, Rows rows, List<Occurrence> events, List<SlidingSummary> summaries) {
+  private SlotFacts(
+      long earliest, Rows rows, List<Occurrence> events, List<SlidingSummary> summaries) {
     this.earliest = earliest;
     this.rows = rows;
     this.events = events;
@@ -62,7 +62,10 @@ final class SlotFacts {
 
   /** These facts as an atom sees them that can match only in some epochs, and only some events. */
   SlotFacts narrowed(List<Stretch> epochs, @Nullable Function<Occurrence, Truth> filter) {
-    SlotFacts view = filter != null || epochs.isEmpty() ? new SlotFacts(earliest) : new SlotFacts(earliest, rows, events, summaries);
+    SlotFacts view =
+        filter != null || epochs.isEmpty()
+            ? new SlotFacts(earliest)
+            : new SlotFacts(earliest, rows, events, summaries);
     view.relevant = epochs;
     view.ofState = ofState;
     view.heard(heard);

@@ -9,8 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntFunction;
-import java.util.stream.Stream;
 import obligo.language.Conditions;
 import obligo.language.Literal;
 import obligo.language.Place;
@@ -100,7 +98,12 @@ public record Steps(
     Glossary glossary = old.with(slots);
     facts.extend(glossary, lookups.size());
     return new RulePlan(
-        rule.number(), rule.source(), rule.formula(), List.copyOf(lookups), glossary, causedBy(allCauses));
+        rule.number(),
+        rule.source(),
+        rule.formula(),
+        List.copyOf(lookups),
+        glossary,
+        causedBy(allCauses));
   }
 
   /**
@@ -118,7 +121,8 @@ public record Steps(
         (_, slot) ->
             uses.stream()
                 .filter(use -> use.slot() == slot)
-                .flatMap(use -> facts.events(use, own::containsKey)).toList();
+                .flatMap(use -> facts.events(use, own::containsKey))
+                .toList();
     for (int known = -1; known < own.size(); ) {
       known = own.size();
       for (Lookup template : templates) {
@@ -144,7 +148,8 @@ public record Steps(
     List<Bindings> choices = List.of(facts.bindings());
     for (Variable variable : glossary.atoms().get(template).leaders()) {
       List<Bindings> longer = new ArrayList<>();
-      Set<Integer> slots = binders.getOrDefault(new Reference(template, variable.depth()), Set.of());
+      Set<Integer> slots =
+          binders.getOrDefault(new Reference(template, variable.depth()), Set.of());
       for (Bindings outer : choices) {
         for (int slot : slots) {
           for (Occurrence event : events.of(facts, slot)) {

@@ -1,5 +1,6 @@
 package obligo.protocol;
 
+import obligo.model.LowestBit;
 import obligo.model.Prefetch;
 
 /**
@@ -40,7 +41,7 @@ final class Favourites {
   int rankOf(int list, int value) {
     long others = lists[list] ^ (value * EACH_LANE);
     long equal = (others - EACH_LANE) & ~others & (EACH_LANE << (Short.SIZE - 1));
-    return value > LANE ? ABSENT : Long.numberOfTrailingZeros(equal) / Short.SIZE;
+    return value > LANE || equal == 0 ? ABSENT : LowestBit.of(equal) / Short.SIZE;
   }
 
   int get(int list, int rank) {

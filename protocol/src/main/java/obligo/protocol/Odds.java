@@ -35,11 +35,15 @@ final class Odds {
   /** By rate and symbol, the context that a use moves towards, with what makes a rise round up. */
   private static final long[] GOALS = new long[(rateOf(MOST_USES) + 1) * SYMBOLS * WORDS];
 
+  private static final byte[] RATES = new byte[MOST_USES + 1];
   private static final long[] EVEN = new long[WORDS];
 
   private static final long[] UNUSED = {};
 
   static {
+    for (int uses = 0; uses <= MOST_USES; uses++) {
+      RATES[uses] = (byte) rateOf(uses);
+    }
     for (int lane = 1; lane < SYMBOLS; lane++) {
       int shift = lane % LANES * Short.SIZE;
       EVEN[lane / LANES] |= ((long) lane * TOTAL / SYMBOLS) << shift;
@@ -97,11 +101,13 @@ final class Odds {
   int read(RangeDecoder in, int context) {
     int at = placeOf(context);
     long points = in.peekShare(TOTAL_BITS) * EACH_LANE | SIGNS;
-    int symbol =
-        Long.bitCount((points - (words[at] & ~LANE)) & SIGNS & ~LANE)
-            + Long.bitCount((points - words[at + 1]) & SIGNS)
-            + Long.bitCount((points - words[at + 2]) & SIGNS)
-            + Long.bitCount((points - words[at + 3]) & SIGNS);
+    // Each lane counts those of its four symbols that start at the point or before.
+    long passed =
+        (((points - (words[at] & ~LANE)) & SIGNS & ~LANE) >>> TOTAL_BITS)
+            + (((points - words[at + 1]) & SIGNS) >>> TOTAL_BITS)
+            + (((points - words[at + 2]) & SIGNS) >>> TOTAL_BITS)
+            + (((points - words[at + 3]) & SIGNS) >>> TOTAL_BITS);
+    int symbol = (int) ((passed * EACH_LANE) >>> (Long.SIZE - Short.SIZE));
     int start = startOf(at, symbol);
     in.take(start, endOf(at, symbol) - start);
     learn(at, symbol);
@@ -132,14 +138,15 @@ final class Odds {
   }
 
   private void learn(int at, int symbol) {
-    int uses = (int) (words[at] & LANE);
-    int rate = rateOf(uses);
+    long[] own = words;
+    int uses = (int) (own[at] & LANE);
+    int rate = RATES[uses];
     int goal = (rate * SYMBOLS + symbol) * WORDS;
     long kept = (LANE >>> rate) * EACH_LANE;
-    words[at] = moved(words[at] & ~LANE, GOALS[goal], rate, kept) | Math.min(uses + 1, MOST_USES);
-    words[at + 1] = moved(words[at + 1], GOALS[goal + 1], rate, kept);
-    words[at + 2] = moved(words[at + 2], GOALS[goal + 2], rate, kept);
-    words[at + 3] = moved(words[at + 3], GOALS[goal + 3], rate, kept);
+    own[at] = moved(own[at] & ~LANE, GOALS[goal], rate, kept) | Math.min(uses + 1, MOST_USES);
+    own[at + 1] = moved(own[at + 1], GOALS[goal + 1], rate, kept);
+    own[at + 2] = moved(own[at + 2], GOALS[goal + 2], rate, kept);
+    own[at + 3] = moved(own[at + 3], GOALS[goal + 3], rate, kept);
   }
 
   private static int rateOf(int uses) {

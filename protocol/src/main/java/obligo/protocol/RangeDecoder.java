@@ -1,5 +1,6 @@
 package obligo.protocol;
 
+import static obligo.protocol.RangeEncoder.STEP_BYTES;
 import static obligo.protocol.RangeEncoder.WHOLE;
 import static obligo.protocol.RangeEncoder.WINDOW_BYTES;
 
@@ -20,7 +21,8 @@ final class RangeDecoder {
   RangeDecoder(byte[] bytes, int from) {
     this.bytes = bytes;
     next = from;
-    shift(Byte.SIZE * WINDOW_BYTES);
+    shift(Byte.SIZE * STEP_BYTES);
+    shift(Byte.SIZE * (WINDOW_BYTES - STEP_BYTES));
   }
 
   /** Which of so many parts the fraction lies in. {@link #take} must follow. */
@@ -60,10 +62,13 @@ final class RangeDecoder {
 
   private void shift(int bits) {
     long ahead =
-        next + Long.BYTES <= bytes.length
-            ? (long) RangeEncoder.WORDS.get(bytes, next)
+        next + STEP_BYTES <= bytes.length
+            ? (bytes[next] & 0xFFL) << 24
+                | (bytes[next + 1] & 0xFF) << 16
+                | (bytes[next + 2] & 0xFF) << 8
+                | (bytes[next + 3] & 0xFF)
             : lastBytes();
-    offset = offset << bits | ahead >>> 1 >>> (Long.SIZE - 1 - bits);
+    offset = offset << bits | ahead >>> (Integer.SIZE - bits);
     next += bits >>> 3;
   }
 
@@ -73,7 +78,7 @@ final class RangeDecoder {
     }
     long word = 0;
     for (int at = bytes.length - 1; at >= next; at--) {
-      word = word >>> Byte.SIZE | (long) bytes[at] << (Long.SIZE - Byte.SIZE);
+      word = word >>> Byte.SIZE | (bytes[at] & 0xFFL) << (Integer.SIZE - Byte.SIZE);
     }
     return word;
   }

@@ -1,14 +1,13 @@
 package obligo.engine.catchup;
 
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.engine.owner.Awaited;
@@ -164,7 +163,12 @@ final class JobLookups {
   static long lagOf(RulePlan rule) {
     long last = rule.steps().templates().stream().mapToLong(Lookup::last).max().orElse(0);
     long lastOfABinder =
-        rule.steps().binderSlots().intStream().filter(slot -> slot < rule.firstStep()).mapToLong(slot -> rule.lookups().get(slot).last()).reduce(last, Math::min);
+        rule.steps()
+            .binderSlots()
+            .intStream()
+            .filter(slot -> slot < rule.firstStep())
+            .mapToLong(slot -> rule.lookups().get(slot).last())
+            .reduce(last, Math::min);
     return last == Epochs.FOREVER ? 0 : last - lastOfABinder;
   }
 

@@ -3,6 +3,7 @@ package obligo.engine.live;
 import java.util.Objects;
 import obligo.engine.shapes.Outlook;
 import obligo.model.Epochs;
+import obligo.model.LowestBit;
 
 /** What an instance's outlook says of it, given how far its batches have been answered. */
 enum Glance {
@@ -24,7 +25,7 @@ enum Glance {
       int latest = Slab.NONE;
       long its = Long.MIN_VALUE;
       for (int needs = Outlook.needs(outlook); needs != 0; needs &= needs - 1) {
-        int link = firstLink + Integer.numberOfTrailingZeros(needs);
+        int link = firstLink + LowestBit.of(needs);
         long needed = Math.min(due, slab.lastRead(link));
         if (needed > its && batchOf(slab, link).answeredThrough(slab.obligationOf(link)) < needed) {
           latest = link;

@@ -193,8 +193,7 @@ final class Inbox {
     } else {
       path = Outlooks.extend(path, shapes.slot(lookup), 0, 0);
     }
-    slab.path[instance] = path;
-    slab.wake(instance);
+    slab.wakeOn(instance, path);
   }
 
   private void keep(SlabBatch batch, int at) {

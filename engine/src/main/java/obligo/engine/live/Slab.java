@@ -20,6 +20,7 @@ import obligo.engine.owner.Waits;
 import obligo.engine.shapes.Outlooks;
 import obligo.engine.shapes.Shapes;
 import obligo.model.Event;
+import obligo.model.LowestBit;
 import obligo.model.Verdict;
 import obligo.planner.RulePlan;
 import obligo.verdicts.pending.Entries;
@@ -106,6 +107,12 @@ final class Slab implements InstanceHolder {
   private final Consumer<Slab> whenWoken;
   private @Nullable BitSet deferred;
 
+  /**
+   * For each instance with no path, the epoch whose silence will prove it met, as the evaluator
+   * said after its last match or gap. It is 0 if there is none.
+   */
+  private long @Nullable [] metAt;
+
   /** By epoch, its entries in the pending set. Their slots hold while those are the same object. */
   private final Entries[] entries = new Entries[2];
 
@@ -169,7 +176,8 @@ final class Slab implements InstanceHolder {
   @Override
   public long bytes() {
     long bytes =
-        (long) Integer.BYTES * (rows.length + links.length + 3L * path.length)
+        (long) Integer.BYTES
+                * (rows.length + links.length + (metAt == null ? 3L : 5L) * path.length)
             + triggerBytes()
             + kept.bytes();
     for (SlabBatch batch : batches) {
@@ -507,9 +515,36 @@ final class Slab implements InstanceHolder {
     }
   }
 
-  void wakeForTheEvaluator(int instance) {
-    path[instance] = Outlooks.NO_PATH;
+  /** Wakes an instance that has had a match or a gap, which leave it on this path. */
+  void wakeOn(int instance, long newPath) {
+    path[instance] = newPath;
+    if (metAt != null) {
+      metAt[instance] = 0;
+    }
     wake(instance);
+  }
+
+  void wakeForTheEvaluator(int instance) {
+    wakeOn(instance, Outlooks.NO_PATH);
+  }
+
+  /** Keeps the evaluator's forecast that an instance is met, until its next match or gap. */
+  void expectMetAt(int instance, long due) {
+    metAt = metAt == null ? new long[path.length] : metAt;
+    metAt[instance] = due;
+  }
+
+  /** Whether all the silence has come that such a forecast waits for. */
+  boolean isMetAsExpected(int instance) {
+    long due = metAt == null ? 0 : metAt[instance];
+    for (int link = firstLink(instance); due > 0 && link < endOfLinks(instance); link++) {
+      SlabBatch batch = batchOf(link);
+      if (batch != null
+          && batch.answeredThrough(obligationOf(link)) < Math.min(due, lastRead(link))) {
+        return false;
+      }
+    }
+    return due > 0;
   }
 
   /** Moves as many woken instances as there is room for to an array, and returns how many. */
@@ -517,7 +552,7 @@ final class Slab implements InstanceHolder {
     int count = 0;
     for (int word = 1; word < bits.length && count < into.length; word += 2) {
       for (; bits[word] != 0 && count < into.length; bits[word] &= bits[word] - 1) {
-        into[count++] = word / 2 * Long.SIZE + Long.numberOfTrailingZeros(bits[word]);
+        into[count++] = word / 2 * Long.SIZE + LowestBit.of(bits[word]);
       }
     }
     woken -= count;

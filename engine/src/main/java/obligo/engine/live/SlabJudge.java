@@ -68,12 +68,14 @@ final class SlabJudge {
         slab.path[instance] == Outlooks.NO_PATH
             ? Glance.UNSURE
             : Glance.at(slab, instance, outlook);
+    boolean isMet =
+        glance == Glance.PROVED
+            ? Outlook.isMet(outlook)
+            : glance == Glance.UNSURE && slab.isMetAsExpected(instance);
     int version = slab.version();
     if (glance == Glance.ASLEEP) {
       return;
-    } else if (glance == Glance.PROVED
-        && Outlook.isMet(outlook)
-        && !context.pending().logsEvidenceOf(Verdict.MET)) {
+    } else if (isMet && !context.pending().logsEvidenceOf(Verdict.MET)) {
       if (!handOnIfDoubted(slab, instance, Verdict.MET)) {
         slab.meet(instance, context.pending());
       }
@@ -134,6 +136,9 @@ final class SlabJudge {
       // Only catch-up folds, and without that each evaluation would cost more than the last.
       slab.handOn(instance, InstanceState.IN_A_JOB, catchUp::take);
     } else {
+      if (forecast.verdict() == Verdict.MET && forecast.due() < Epochs.FOREVER) {
+        slab.expectMetAt(instance, forecast.due());
+      }
       Glance.awaitAnySlot(slab, instance, forecast.due());
     }
   }

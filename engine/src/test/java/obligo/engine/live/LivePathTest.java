@@ -24,6 +24,7 @@ import obligo.model.Topology;
 import obligo.planner.Need;
 import obligo.protocol.Answers;
 import obligo.protocol.Coverage;
+import obligo.protocol.Gap;
 import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
@@ -212,6 +213,50 @@ class LivePathTest {
 
     assertThat(owner.openAfterJudging()).isZero();
     assertThat(owner.failures()).isOne();
+  }
+
+  @Test
+  void aForecastThatAnInstanceIsMetIsNotWorkedOutAgainAtItsDeadline() {
+    var owner = new Owner("count[0,5](ack at b) <= r.k");
+    owner.open(100, 0);
+    assertThat(owner.live.judgeSome(1_000)).as("the work of an evaluation").isGreaterThan(1);
+    owner.answer(B, 104);
+    assertThat(owner.openAfterJudging()).isOne();
+
+    owner.answer(B, 105);
+
+    assertThat(owner.live.judgeSome(1_000)).as("the work of a glance").isOne();
+    assertThat(owner.pending.openInstances()).isZero();
+    assertThat(owner.failures()).isZero();
+  }
+
+  @Test
+  void aMatchOrAGapThatComesWithTheDeadlineOverturnsAForecast() {
+    for (String formula :
+        List.of(
+            "count[0,5](ack at b) <= r.k",
+            "count[0,5](ack at c) <= r.k and always[0,5] not ack(k == r.k) at b")) {
+      for (boolean isAGap : List.of(true, false)) {
+        var owner = new Owner(formula);
+        owner.open(100, 0);
+        assertThat(owner.openAfterJudging()).isOne();
+
+        if (owner.listeners.containsKey(C)) {
+          owner.answer(C, 105);
+        }
+        if (isAGap) {
+          owner
+              .listenerOf(B)
+              .answered(
+                  new Answers(new Matches(), List.of(new Gap(B, 103, 103)), Coverage.of(105)));
+        } else {
+          owner.answer(B, 105, 103);
+        }
+
+        assertThat(owner.openAfterJudging()).isZero();
+        assertThat(owner.failures()).isOne();
+      }
+    }
   }
 
   @Test

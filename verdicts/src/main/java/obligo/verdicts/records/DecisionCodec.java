@@ -7,6 +7,7 @@ import java.util.List;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.BadInput;
+import obligo.model.LowestBit;
 import obligo.model.Prefetch;
 import obligo.verdicts.coding.BitModel;
 import obligo.verdicts.coding.Coder;
@@ -166,7 +167,7 @@ final class DecisionCodec {
       int count = 0;
       for (int from = 0; from < summaries.length; from += Long.SIZE) {
         for (long left = entriesIn(stirring, from); left != 0; left &= left - 1) {
-          found[count] = from + Long.numberOfTrailingZeros(left);
+          found[count] = from + LowestBit.of(left);
           count += isTouched(found[count]);
         }
         if (count > found.length - Long.SIZE) {
@@ -248,7 +249,7 @@ final class DecisionCodec {
       int kindsLeft = kinds;
       // No branches: none of these tests could be predicted.
       for (long left = open; left != 0; left &= left - 1) {
-        int place = Long.numberOfTrailingZeros(left);
+        int place = LowestBit.of(left);
         int prior = priors[rules[from + place]];
         int kind = prior & (RulePrior.KINDS - 1);
         int isDue = ~(age - (prior >> RulePrior.KIND_BITS)) >>> 31 & kind / RulePrior.REMOTE;
@@ -280,8 +281,7 @@ final class DecisionCodec {
     private int kindsOf(int from, long slots) {
       int seen = 0;
       for (; slots != 0; slots &= slots - 1) {
-        seen |=
-            1 << (priors[rules[from + Long.numberOfTrailingZeros(slots)]] & (RulePrior.KINDS - 1));
+        seen |= 1 << (priors[rules[from + LowestBit.of(slots)]] & (RulePrior.KINDS - 1));
       }
       return seen;
     }
@@ -290,7 +290,7 @@ final class DecisionCodec {
       var hints = new Hints(anyDecided);
       long coded = 0;
       for (; open != 0; open &= open - 1) {
-        int place = Long.numberOfTrailingZeros(open);
+        int place = LowestBit.of(open);
         int prior = priors[rules[from + place]];
         int kind = prior & (RulePrior.KINDS - 1);
         int deadline = prior >> RulePrior.KIND_BITS;
@@ -334,7 +334,7 @@ final class DecisionCodec {
 
     private void addToSummary(int from, long slots) {
       for (; slots != 0; slots &= slots - 1) {
-        int prior = priors[rules[from + Long.numberOfTrailingZeros(slots)]];
+        int prior = priors[rules[from + LowestBit.of(slots)]];
         least = Math.min(least, prior);
         kinds |= 1 << (prior & (RulePrior.KINDS - 1));
       }
