@@ -38,7 +38,7 @@ We weighed telling a node only of the peers that it has asked about. Its first m
 
 ## The simulator
 
-Meridian with 5,000 rules and 500 events a second for each node, at `4cf6eb90`, in a heap of 20 GB. Every verdict was right. The steady part is one second long.
+Meridian with 5,000 rules and 500 events a second for each node, at `4cf6eb90`, in a heap of 20 GB. Every verdict was right. The steady part is one second long. The last column had a patch for 100 nodes to a partition, since `simulate` has no such option.
 
 | nodes; partitions | 400; 8 | 4,000; 80 | 4,000; 40 |
 | --- | --- | --- | --- |
@@ -71,17 +71,18 @@ Five nodes ran on five machines in three sites, and the one with the control log
 
 ## The commands
 
-The deployment had 4,080 processes on 200 machines. Mocks with no TLS, 40 ms away, answered for all but a few. A silent one took the connection and never answered, which is the slowest case.
+The deployment had about 4,100 processes on 200 machines. Mocks with no TLS, 40 ms away, answered for all but a few. A silent one took the connection and never answered, which is the slowest case.
 
 | | seconds |
 | --- | --- |
 | `place` | 9.5, most of it for certificates |
 | `rules apply`, with 5,000 rules | 7 |
-| `status`: all well; a machine silent; a site silent | 3.3; 7.5; 8.2, of which about 3 start the command |
-| the overview, which is all that the alerter asks for stalls | 0.4; 4.9; 6.1 |
+| `status`: all well; a machine silent; a site silent | 3.0; 5.4; 8.0, of which over 2 start the command |
+| the same, asked again | 2.6; 3.5; 4.0. Before silence was remembered: 3.3; 7.5; 8.2 |
+| the overview, which is all that the alerter asks for stalls | 0.3; 1.5; 2.1. Before: 0.4; 4.9; 6.1 |
 | the console draws 4,000 nodes | 1.0 |
 
-These are from before silence was remembered. With a site away `status` has 56 lines: it names machines, not their processes, and monitors that stop for one reason together. The shipped Alertmanager routes make one page of all stalled nodes.
+With a site away `status` has 51 lines: it names machines, not their processes, and monitors that stop for one reason together. The shipped Alertmanager routes make one page of all stalled nodes.
 
 ## What would give way next
 
