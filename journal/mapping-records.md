@@ -17,7 +17,7 @@
 | exact writers, late events | Nothing new: a post is known by its unpacked bytes, and a record's events have one time, so they are late together. |
 | a type that is declared later | A plain source that has passed nothing over vouches for a new type from its first epoch. A mapped one cannot, since any record might have given it. It counts as having passed over every undeclared type. |
 
-A misspelt type or field in `events` is refused when the file is read, since it would make events count as absent. A misspelt `when` cannot be, so `backtest` names the types that its sample never gave.
+A misspelt type or field in `events` is refused when the file is read, since it would make events count as absent. A misspelt `when` cannot be, so `backtest` names the types that its sample never gave. Of 130 odd forms of a table and of JSON lines, seven changed a verdict in silence, all by respelling a value that `when` tests. Those that differ in case or spaces are now bad records, as a type in the wrong case is. A full stop after the value, or full-width letters, still make another value.
 
 ## Bad records
 
@@ -30,3 +30,32 @@ A bad record with a time sets the flag that an epoch's part already had for late
 ## Forgetting a writer
 
 `forget_after` makes the time from the writer's last watermark until then a gap, and saves that in the same position that drops the writer. Nobody is forgotten while the source holds its seals after a fault of its own. A writer that is cut off looks just like one that has stopped, so the setting is off by default, and `check` and `status` name it as an assumption.
+
+## The fault check
+
+`--mapped` sends packed records of up to four events, in local time, with a bad one every 97 epochs. Each run had four nodes on four busy cores, with `--crowded` and changing rules.
+
+| Run | Instances | Result |
+| --- | --- | --- |
+| `crash`, over HTTP | 91,797 | Every promise held. The oracle had assumed that sources leave no gaps, and first refused every `undecided`. With `--mapped` it now demands those that the gaps cause, and the same record was judged again. |
+| `amend-sources`, exact writers | 46,208 | Every promise held. |
+| `kafka`, seed 126218 | 119,495 | **Failed on time.** No verdict was wrong, missing or repeated. But while a log leader was paused, verdicts came up to about 6 s after they were due: `back-in-time` 100 times, and `others-keep-coming` 33. The cores were over 90% busy before and after. It has not been run on idle cores, so the cause is not known. |
+
+## What a JSON record costs
+
+The aim was 3.5 µs a record in all, from 7.5. **It has not been shown to be met.** A comparison of `PostsBenchmark` before and after, on an idle machine, was cut off by its own time limit and gave no figure.
+
+A profile of a leader at 50,000 records a second, on overloaded cores, had 20% in [packing copies](packed-copies.md), 17% in reading records and 16% in the source's thread. Packing is the largest, is newer than the figure of 7.5, and was left alone.
+
+These are nanoseconds of one thread for a record of 217 bytes with an `id` of one pointer, in a loop with no network or journal. Each row adds one change. They are single runs on a busy machine, where equal code differed by up to a third, so only the bytes are exact.
+
+| | reading | placing | bytes allocated |
+| --- | --- | --- | --- |
+| before | 2,213 | 1,410 | 3,748 |
+| the bound on a parser's buffer looks at one quote a KiB | 2,239 | 1,355 | 3,646 |
+| the last 64 seconds of ISO times are remembered, not one | 2,098 | 1,394 | 3,450 |
+| the search for a repeat makes no lists, and loads a post's slots together | 1,811 | 781 | 3,041 |
+| a record's members are sorted as the last one's were | 1,776 | 813 | 2,418 |
+| one pass, if the type comes before the fields | 1,604 | 923 | 2,562 |
+
+Only the third change is clearly beyond the noise. Copying ASCII texts in one step came last, and was not timed. Before these changes, a record with a list for its `id` took 1,266 to read, and the same through `events` took 1,313. What is left is flat: Jackson's one pass of 460 is the floor, and the table of ids waits for memory.

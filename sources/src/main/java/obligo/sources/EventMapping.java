@@ -50,6 +50,16 @@ public record EventMapping(
       return false;
     }
 
+    /** Whether it would hold but for the case of letters, or for spaces at either end. */
+    boolean nearlyHoldsFor(String text) {
+      for (Object wanted : anyOf) {
+        if (wanted instanceof String its && its.equalsIgnoreCase(text.strip())) {
+          return true;
+        }
+      }
+      return false;
+    }
+
     private static boolean isWrittenAs(Object wanted, String text) {
       return switch (wanted) {
         case BigDecimal number ->

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import obligo.formats.EventBuilder;
+import obligo.formats.Json;
 import obligo.formats.NotDeclared;
 import obligo.model.BadInput;
 import obligo.model.Event;
@@ -88,14 +89,36 @@ final class RecordMapper {
     return events.all();
   }
 
-  private static boolean fits(Entry entry, RecordValues values, boolean isElement) {
+  /** A record that only nearly fits is bad, lest its event count as absent. */
+  private boolean fits(Entry entry, RecordValues values, boolean isElement) {
+    String nearMiss = null;
     for (Condition condition : entry.mapping.when()) {
       Place place = condition.place();
-      if (place.isInElement() == isElement && !condition.holdsFor(values.at(place.pointer()))) {
-        return false;
+      if (place.isInElement() != isElement) {
+        continue;
+      }
+      Object value = values.at(place.pointer());
+      if (!condition.holdsFor(value)) {
+        if (!(value instanceof String text)
+            || !condition.nearlyHoldsFor(text)
+            || isListed(place, text)) {
+          return false;
+        }
+        nearMiss = "%s at %s".formatted(Json.quote(text), place.pointer());
       }
     }
+    if (nearMiss != null) {
+      throw new BadInput(
+          "%s differs only in case or spaces from what \"when\" asks for %s. List it there too; or, if it means something else, give it an entry of its own"
+              .formatted(nearMiss, entry.mapping.type()));
+    }
     return true;
+  }
+
+  private boolean isListed(Place place, String text) {
+    return entries.stream()
+        .flatMap(entry -> entry.mapping.when().stream())
+        .anyMatch(it -> it.place().equals(place) && it.anyOf().contains(text));
   }
 
   /** Those of one record. */

@@ -93,6 +93,20 @@ class MappingTest {
   }
 
   @Test
+  void aValueThatDiffersOnlyInCaseOrSpacesIsRefusedUnlessAnEntryListsIt() {
+    String entry = "{'type': 'sale', 'when': {'/k': 'd', '/j': 1}}";
+    for (String near : List.of("D", "d ")) {
+      assertThatThrownBy(() -> events(entry, "{'k': '" + near + "', 'j': 1, 'n': 1}"))
+          .hasMessageContaining("at /k differs only in case or spaces");
+    }
+    assertThat(events(entry, "{'k': 'D', 'j': 2}")).isEqualTo("-");
+    assertThat(
+            events(
+                entry + ", {'type': 'opened', 'when': {'/k': 'D'}}", "{'k': 'D', 'j': 1, 'n': 1}"))
+        .isEqualTo("opened1");
+  }
+
+  @Test
   void aRecordWithTooManyEventsIsRefusedAndNotCut() {
     String entry = "{'type': 'sale', 'each': '/a', 'fields': {'n': '.'}}";
     String most = "{'a': " + Collections.nCopies(10_000, 1) + "}";
