@@ -18,7 +18,7 @@ Each row is one simulated run of that workload at full size: 400 nodes, 2 millio
 | four routers at each hub, which divide the keys | 353; 1,210; 2,081 | 35,304 | 28.3 | 338,000 | 1.0 |
 | **one router at each hub, whose sessions five threads divide by node** | 244; 579; 801 | 5,282 | 18.7 | 171,000 | 0.42 |
 
-The last two gave the same 15,388,236 verdicts, by their checksum. These runs did not close their nodes, and the oracle judged only a sample. The first row's bytes are low because its rounds were seconds apart.
+The last two had their lanes from the start, and gave the same 15,388,236 verdicts, by their checksum. These runs did not close their nodes, and the oracle judged only a sample. The first row's bytes are low because its rounds were seconds apart.
 
 We built the second row first. With 100 nodes, two such routers took each from 0.65 of a core only to 0.39, for 28% more bytes. At full size each of four was still full, mostly with packets.
 So a lane has both: **network threads** divide the cost for each node, and further lanes divide the keys if one thread cannot join them all.
@@ -38,6 +38,21 @@ Others were only weighed:
 - **Nothing rests on agreement.** Each hub tells the others what its load needs, and its nodes the most that any needs. An operator's number is a record of the control log, which reaches hubs with the answers to their reports. Partitions, cursors and the owners of global rules stay as they are.
 - **Late events** that one network thread hears of go through the router's thread to the others, ahead of any answer that follows from them.
 - **The threads share the cache of keys,** under a lock, since a key that one node has spelt saves another's bytes. The simulator therefore runs one hub's threads in a fixed order.
+
+## On other workloads
+
+These have 100 nodes, 4 hubs, 500,000 events a second, 1,250 rules and 120 epochs. All but the first are seeds that nothing was tuned to. Hubs began without lanes, and took one within three seconds where they needed it. Each pair is without lanes, and then with them.
+
+| workload | sampled verdicts over 500 ms | delay: median; worst, in ms | bytes an event, in the last second |
+| --- | --- | --- | --- |
+| `random` 90117 | 586, 414 | 242; 699 and 238; 699 | 8.5, 8.8 |
+| `ads` 77101 | 50,938, 7,091 | 805; 3,087 and 351; 1,112 | 25.4, 21.1 |
+| `random` 77103 | 54,911, 41,762 | 765; 2,229 and 632; 4,551 | 20.7, 29.1 |
+| `orders` 77102 | 60, with no lane | 236; 576 | 12.9 |
+
+The second in which lanes begin took twice the bytes, and the next few took 30 to 70% more. In `random` 77103 one node was full throughout, so **its worst delay doubled**, and it had not caught up when the run ended. Where hubs had been saturated, packets doubled, since rounds no longer took longer than they should.
+
+In the simulator, 120 runs with 1,271 faults and lanes that kept changing held every invariant. On real processes, `ads` with 12 nodes gave exactly the 216,827 verdicts of `backtest`, while the lanes were set three times, one hub was killed and another was paused.
 
 ## What failed
 
