@@ -1,6 +1,6 @@
 # A post that was sent again and saved can leave a gap
 
-**Fixed for a post that was read whole. Open for one that is cut short before its first record.** Found at `299ac1fe` by a model that did not write [the signs of loss](../signs-of-loss.md), in [the check at half way](../the-check-at-half-way.md).
+**Fixed for a post that was read whole, or that a process passed on. Open for one that its writer cuts short before its first record.** Found at `299ac1fe` by a model that did not write [the signs of loss](../signs-of-loss.md), in [the check at half way](../the-check-at-half-way.md).
 
 ```sh
 ./faultcheck/run --scenario features --only storm-posts --seed 583161
@@ -19,10 +19,22 @@ The journals show which doubts were saved. They do not show which request made e
 The first is the price of a gap for a post that is cut short and then dropped. But the writer had no answer, and the promises already assume that it sends again. A few epochs of gap cost more than their length, since a state is unknown after them: `primary` was for nine seconds.
 
 Without an `Idempotency-Key`, nothing tells that post from another. In one run the headers arrive, the connection ends, and the post is sent again. In the other it is dropped, and the next post is as long. So to spare the first run its gap would give the second a false verdict, and the gap stays.
-Two kinds could be spared, and are not: a post with a key, and one that a process passes on, which could name a digest of the body in its headers.
+A post with a key could be spared, and is not. One that a process passes on [now is](#a-post-that-is-passed-on-fixed).
 
 **The second is fixed.** A leader takes a refused post for saved if it has read all of it, and knows its key or the id of each of up to 4,096 records. Marks alone would not do, since a new record may lie between old ones, or in a part that was not read. `DroppedPostsTest` has these cases.
 
 **A way round.** [Exact writers](../../docs/sources.md#choose-a-kind) leave no doubts.
 
 **Since then.** One run of that seed with this fix had 59,746 instances, and no wrong or `undecided` verdict. It failed `on-time-again` on four cores that were fully busy, with waits of up to 7.6 s, and was not repeated. It does not show that a post was cut short.
+
+## A post that is passed on: fixed
+
+A model that wrote none of this asked which faults of `PostsUnderFaultsTest` could leave a gap. Its writers' times have no holes, and they send each post until it is saved. That leaves the post that is cut short. The JDK's client sends the headers of a streamed request by themselves. So a process that is killed between its two writes, or paused there until it gives up, leaves the leader with no record. This was found by reading, and no run of that test has shown it.
+
+| option | outcome |
+| --- | --- |
+| no doubt about a post that was passed on | Not built. Its writer gets no answer, and may drop it |
+| a digest of the body in a header | Not built. The leader would have to digest every post, and could not know one that returns in parts |
+| the first 2 KiB of the body in a header | Kept. The leader goes on as if those had arrived. It adds up to 2.7 KB to each post that is passed on |
+
+`RefusedPostsTest` has the case. A post whose first event ends after those bytes, and a writer's own request that ends before its first record, still leave the gap.

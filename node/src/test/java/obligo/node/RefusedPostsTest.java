@@ -8,6 +8,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import obligo.formats.Json;
 import obligo.node.security.Grant;
@@ -53,7 +54,7 @@ class RefusedPostsTest {
       String asks = record("ask", 0, timeMs) + record("ask", 1, timeMs + 3000);
       Await.until("it asks", () -> post(cluster, "a", "", asks) == 200);
       Await.until("it serves", () -> post(cluster, "b", "&until=" + timeMs, "") == 200);
-      postCutShort(cluster, record("reply", 0, timeMs + 100));
+      postCutShort(cluster, "log-0", "", record("reply", 0, timeMs + 100));
       Await.until("the leader has heard", () -> hasHeardOfARefusal(cluster));
 
       List<String> majority = cluster.deployment().seats(1).subList(0, 2);
@@ -97,16 +98,42 @@ class RefusedPostsTest {
     }
   }
 
+  @Test
+  void butNotOneThatReturnsAfterItsRelayHasDiedWithOnlyItsHeadersSent(@TempDir Path folder)
+      throws IOException {
+    try (var cluster = LocalServers.withSources(folder, SOURCE.replace("500ms", "5s")).startAll()) {
+      long timeMs = System.currentTimeMillis();
+      Await.until("it asks", () -> post(cluster, "a", "", record("ask", 0, timeMs)) == 200);
+      Await.until("it serves", () -> post(cluster, "b", "&until=" + timeMs, "") == 200);
+      String body = record("reply", 7, timeMs + 100);
+      String headers =
+          "Obligo-Relayed: true\r\nObligo-Body-Start: %s\r\n"
+              .formatted(Base64.getEncoder().encodeToString(body.getBytes(UTF_8)));
+      for (String seat : cluster.deployment().seats(1)) {
+        postCutShort(cluster, seat, headers, "");
+      }
+      Await.until("it returns", () -> post(cluster, "b", "", body) == 200);
+      Await.until(
+          "it is judged",
+          () -> {
+            String until = "&until=" + System.currentTimeMillis();
+            List.of("a", "b", "c").forEach(node -> post(cluster, node, until, ""));
+            return !verdicts(cluster).isEmpty();
+          });
+      assertThat(verdicts(cluster)).containsExactly("broken");
+    }
+  }
+
   private static String record(String type, int id, long timeMs) {
     return "{\"type\": \"%s\", \"id\": %d, \"ts\": %d}\n".formatted(type, id, timeMs);
   }
 
-  private static void postCutShort(LocalServers cluster, String start) throws IOException {
-    URI uri = cluster.request("log-0", "/v1/nodes/b/events?writer=w", cluster.token).build().uri();
+  private static void postCutShort(LocalServers cluster, String process, String headers, String start) throws IOException {
+    URI uri = cluster.request(process, "/v1/nodes/b/events?writer=w", cluster.token).build().uri();
     try (var socket = new Socket(uri.getHost(), uri.getPort())) {
       String request =
-          "POST %s?%s HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer %s\r\nContent-Length: 999\r\n\r\n%s"
-              .formatted(uri.getPath(), uri.getQuery(), cluster.token, start);
+          "POST %s?%s HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer %s\r\n%sContent-Length: 999\r\n\r\n%s"
+              .formatted(uri.getPath(), uri.getQuery(), cluster.token, headers, start);
       socket.getOutputStream().write(request.getBytes(UTF_8));
     }
   }

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import obligo.formats.Json;
@@ -162,7 +163,7 @@ final class EventPosts {
                 body.keepStart();
                 Thread.startVirtualThread(
                     () -> {
-                      RefusedPost post = salvageStart(body, node);
+                      RefusedPost post = salvageStart(body::start, node);
                       var _ = notices.tell(node, reasonOf(problem), post, sender.token());
                     });
               });
@@ -179,7 +180,7 @@ final class EventPosts {
                   notices.tellUnchecked(
                       node,
                       "a process cannot read its file of tokens",
-                      salvageStart(request.rawBody(), node),
+                      salvageStart(request::bodyStart, node),
                       token));
     }
   }
@@ -327,14 +328,14 @@ final class EventPosts {
             ? Optional.empty()
             : bodyIfThereIsRoom(request);
     return body.map(it -> salvage(node, new RequestBody.Start(it, true)))
-        .orElseGet(() -> salvageStart(request.rawBody(), node));
+        .orElseGet(() -> salvageStart(request::bodyStart, node));
   }
 
-  private RefusedPost salvageStart(RequestBody body, int node) {
+  private RefusedPost salvageStart(Function<Duration, RequestBody.Start> start, int node) {
     if (!goesByTimes(node)) {
       return RefusedPost.unread();
     }
-    return salvage(node, body.start(PATIENCE));
+    return salvage(node, start.apply(PATIENCE));
   }
 
   private RefusedPost salvage(int node, RequestBody.Start sent) {

@@ -9,6 +9,8 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.net.URLEncoder;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -66,6 +68,13 @@ final class Peers {
   /** The process that has passed a client's request on. */
   static final String RELAY = "Obligo-Relay";
 
+  /**
+   * The first bytes of a body that is passed on, in base 64. The JDK sends the headers by
+   * themselves, so nothing else may arrive from a process that is killed just then.
+   */
+  static final String BODY_START = "Obligo-Body-Start";
+
+  private static final int BODY_START_BYTES = 2048;
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
   private static final int CONNECT_MS = 1000;
 
@@ -182,6 +191,8 @@ final class Peers {
         request
             .header(EventPosts.KEY)
             .ifPresent(key -> connection.setRequestProperty(EventPosts.KEY, key));
+        byte[] start = Arrays.copyOf(body, Math.min(body.length, BODY_START_BYTES));
+        connection.setRequestProperty(BODY_START, Base64.getEncoder().encodeToString(start));
         sendOnce(connection, body, silenceMs);
       }
       return PeerAnswer.of(connection);

@@ -9,6 +9,8 @@ import java.io.OutputStream;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URLDecoder;
+import java.time.Duration;
+import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -129,6 +131,20 @@ final class Request implements AutoCloseable {
   /** For what must be known of a body that cannot be read whole. */
   RequestBody rawBody() {
     return body;
+  }
+
+  /** See {@link RequestBody#start}. A process that passed it on may have told more than has come. */
+  RequestBody.Start bodyStart(Duration patience) {
+    RequestBody.Start come = body.start(patience);
+    try {
+      byte[] told = Base64.getDecoder().decode(header(Peers.BODY_START).orElse(""));
+      return relayed() && !come.isWhole() && told.length > come.bytes().length
+          ? new RequestBody.Start(told, told.length == body.declaredLength())
+          : come;
+    } catch (IllegalArgumentException _) {
+      // No process wrote that header, so it tells nothing.
+      return come;
+    }
   }
 
   /** The whole body, for which memory is reserved first. A longer one gets a 413. */
