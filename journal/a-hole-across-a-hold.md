@@ -34,3 +34,7 @@ In the other run it sends the same post again at the same moments, but drops a p
 | vouch on the copy port once a seat denies the token | Kept. A token that the process could not check is still never vouched for |
 
 A process whose file of tokens is stale vouches for a revoked token too, so its holder can make a gap until that file is copied.
+
+## Checked by a model that did not write it
+
+The proof holds. `SimulatedShipper` excuses less than it did. `DoubtsTest` demands the same of a narrower input: its old one now must be a gap, which `DroppedPostsTest` demands. So a writer that stands still with no post to send again, as on a machine that is paused together with its node, gets a gap unless it sends `until`.

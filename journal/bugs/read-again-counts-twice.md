@@ -35,3 +35,9 @@ By `"arrival"` a repeat has no time of its own, so every event of the outage tha
 `RelocationTest.norIsItCountedAgainWhereItIsSaved` was expected to fail. Its batch now has the mark, as a source's would, and it expects the same verdict.
 
 **Cost.** Format level 10. An instance that [cannot move](../moving-late-matches.md#what-cannot-be-moved) a marked event is `undecided` if one more match could have given its verdict, even if the event is no repeat. Late events that an earlier release saved have no mark.
+
+## Still open: an event with no mark
+
+A model that did not write the fix checked its tests. Both of `RelocationTest` now give a marked event. With the unmarked one that it had before, `aCaptureThatIsReadAgainAfterALostJournalIsNotMovedBesideItself` gets `broken`, where the partial fix gave `undecided`. Only an earlier release saves such an event. So an instance that is open both when its message is read again and at the upgrade can still count it twice.
+
+**A way round.** After a lost site or a restore, upgrade only once the instances of that time that count or sum have their verdicts.

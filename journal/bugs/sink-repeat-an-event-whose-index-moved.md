@@ -54,3 +54,5 @@ Where that fails, the sink goes by the index. Each verdict that it cannot place 
 Two events with the same declared fields and own epoch are one name. If the restore lost the one that had its verdict, the other's is left out. The topic then still has as many verdicts of that name as the log.
 
 A restore `--without-later-rules` judges the time after the backup by the backup's rules. A sink with `only` has not written the earlier `met`, and so writes the `broken` that those give.
+
+**Checked by a model that did not write it.** The proof holds, and `InstancesTest` is as strict as before but for the input that the proof excludes. The assumption was too weak: a sink that is taken out after the backup, and put back, also writes `met` verdicts that were logged with no trigger. It now says that the sink has not been changed since.
