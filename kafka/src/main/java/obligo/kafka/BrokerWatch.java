@@ -1,10 +1,10 @@
 package obligo.kafka;
 
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import obligo.model.BadInput;
 import obligo.sources.TopicPost;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,23 +15,14 @@ final class BrokerWatch implements Runnable {
   private static final long BETWEEN_QUESTIONS_MS = 200;
   private static final long AFTER_A_FAILURE_MS = 1000;
 
-  /** By both clocks, since the steady one may stand still while a machine is suspended. */
-  private record Moment(long steadyMs, long wallMs) {
-    static Moment now() {
-      return new Moment(
-          TimeUnit.NANOSECONDS.toMillis(System.nanoTime()), System.currentTimeMillis());
-    }
-
-    boolean isSoonAfter(Moment earlier) {
-      return Math.max(steadyMs - earlier.steadyMs, wallMs - earlier.wallMs)
-          <= TopicPost.MOST_MS_BETWEEN_ANSWERS;
-    }
-  }
+  private static final long LONGEST_EXCUSED_PAUSE_MS = 25_000;
 
   /** Answers with no outage between them. */
   private record Run(Moment firstAnswered, Moment lastAsked) {}
 
   private final Clients clients;
+  private final OpenSpells spells = new OpenSpells();
+  private final OwnPauses pauses = new OwnPauses();
   private volatile @Nullable Run run;
 
   BrokerWatch(Clients clients) {
@@ -42,19 +33,28 @@ final class BrokerWatch implements Runnable {
     return clients;
   }
 
+  OwnPauses pauses() {
+    return pauses;
+  }
+
+  OpenSpells spells() {
+    return spells;
+  }
+
   /** For how long, up to now, the brokers have been seen to answer without a break. */
   long watchedForMs() {
     Moment now = Moment.now();
-    return Math.max(0, now.steadyMs - unbrokenSince(now).steadyMs);
+    return Math.max(0, now.steadyMs() - unbrokenSince(now).steadyMs());
   }
 
   private Moment unbrokenSince(Moment now) {
     Run last = run;
-    return last != null && now.isSoonAfter(last.lastAsked) ? last.firstAnswered : now;
+    return last != null && now.mostMsAfter(last.lastAsked) <= TopicPost.MOST_MS_BETWEEN_ANSWERS ? last.firstAnswered : now;
   }
 
   @Override
   public void run() {
+    Thread ticking = Thread.ofPlatform().daemon().name("own pauses").start(pauses);
     try {
       while (true) {
         try (var facts = new TopicFacts(clients)) {
@@ -62,13 +62,18 @@ final class BrokerWatch implements Runnable {
             ask(facts);
             Thread.sleep(BETWEEN_QUESTIONS_MS);
           }
-        } catch (KafkaException | BadInput _) {
+        } catch (KafkaException | BadInput e) {
           // The run is broken by the silence, and the topic's reader reports the same trouble.
+          if (!(e instanceof TimeoutException && pauses.explainATimeout(Moment.now(), LONGEST_EXCUSED_PAUSE_MS))) {
+            spells.noteTrouble();
+          }
           Thread.sleep(AFTER_A_FAILURE_MS);
         }
       }
     } catch (InterruptedException _) {
       // That is how it is stopped.
+    } finally {
+      ticking.interrupt();
     }
   }
 
@@ -78,6 +83,9 @@ final class BrokerWatch implements Runnable {
     var _ = facts.ends(IntStream.range(0, state.topic().partitions()).boxed().toList());
     if (state.brokers().trouble() == TopicPost.Trouble.NONE) {
       run = new Run(unbrokenSince(Moment.now()), asked);
+      spells.noteAnswer(asked, Moment.now());
+    } else {
+      spells.noteTrouble();
     }
   }
 }

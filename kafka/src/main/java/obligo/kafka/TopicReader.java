@@ -31,6 +31,11 @@ final class TopicReader implements Runnable {
   private String problem = "";
   private boolean isRehearsed;
 
+  /** The node's clock had reached that time by this moment, or is not known. */
+  private long nodesMs;
+
+  private Moment heard = Moment.now();
+
   /** {@code beginningMs} is when the cluster's first epoch began. */
   TopicReader(String node, Source source, long beginningMs, BrokerWatch watch, LocalLeader leader) {
     this.node = node;
@@ -57,6 +62,7 @@ final class TopicReader implements Runnable {
         } catch (KafkaException | BadInput e) {
           note(clients.describe(e));
           trouble = troubleOf(e);
+          tellTheWatch(trouble);
           Thread.sleep(AFTER_A_FAILURE_MS);
         }
       }
@@ -68,10 +74,15 @@ final class TopicReader implements Runnable {
   /** Other failures, such as a wrong password, say nothing of how producers fare. */
   private Trouble troubleOf(RuntimeException failure) {
     return switch (failure) {
-      case TimeoutException _ when watch.watchedForMs() == 0 -> Trouble.SILENCE;
+      case TimeoutException _ when watch.watchedForMs() == 0 && !wasBrieflyPaused() -> Trouble.SILENCE;
       case TrustedBrokers.Deposed _ -> Trouble.DEPOSED_LEADER;
       default -> Trouble.NONE;
     };
+  }
+
+  /** If the brokers are silent, the next timeout says so. A longer pause could hide a long outage. */
+  private boolean wasBrieflyPaused() {
+    return watch.pauses().explainATimeout(Moment.now(), source.requireKafka().maxOutageMs() / 2);
   }
 
   private void rehearse() throws InterruptedException {
@@ -97,10 +108,32 @@ final class TopicReader implements Runnable {
     }
   }
 
+  /** It may have missed this trouble, and must vouch for no time across it. */
+  private void tellTheWatch(Trouble trouble) {
+    if (trouble != Trouble.NONE) {
+      watch.spells().noteTrouble();
+    }
+  }
+
   private Optional<TopicPosition> post(TopicPost post) {
-    return leader
-        .post(TopicPost.CONTENT_TYPE, post.toBytes())
-        .map(text -> ReportJson.read(text, TopicPosition.class));
+    tellTheWatch(post.brokers().trouble());
+    OpenSpells spells = watch.spells();
+    long calmAtMs =
+        spells
+            .lastCalm(source.timing().retryMs())
+            .filter(_ -> nodesMs > 0)
+            .map(calm -> Math.max(0, nodesMs + calm.leastMsAfter(heard)))
+            .orElse(0L);
+    byte[] body = post.withSightings(calmAtMs, spells.backForMs(Moment.now())).toBytes();
+    Optional<TopicPosition> position =
+        leader
+            .post(TopicPost.CONTENT_TYPE, body)
+            .map(text -> ReportJson.read(text, TopicPosition.class));
+    if (position.isPresent()) {
+      nodesMs = position.get().nowMs();
+      heard = Moment.now();
+    }
+    return position;
   }
 
   private void note(String now) {

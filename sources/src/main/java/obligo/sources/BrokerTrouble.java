@@ -54,14 +54,16 @@ final class BrokerTrouble {
    * The true leaders have answered, first by that time. Returns what must end as a gap. That grows
    * with each answer while a deposed leader is about.
    */
-  Optional<LostTimes.Span> noteAnswer(TopicPost.Brokers brokers, Source source, long byMs) {
+  Optional<LostTimes.Span> noteAnswer(TopicPost.Brokers brokers, Source source, long byMs, long nowMs) {
     boolean wasElected = brokers.sumOfEpochs() != sumOfEpochs;
     sumOfEpochs = brokers.sumOfEpochs();
     if (!lasts) {
       return Optional.empty();
     }
     lasts = brokers.trouble() != Trouble.NONE;
-    untilMs = Math.max(untilMs, byMs);
+    // An answer from before the last report of trouble does not end it.
+    long backMs = nowMs - brokers.backForMs();
+    untilMs = Math.max(untilMs, backMs > untilMs ? Math.min(backMs, byMs) : byMs);
     mayHaveHitProducers |= wasElected;
     long latenessMs = source.timing().latenessMs();
     return Optional.of(

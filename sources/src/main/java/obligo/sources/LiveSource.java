@@ -526,6 +526,16 @@ public final class LiveSource {
     return state.offsets;
   }
 
+  Sighting sighting() {
+    return state.sighting.view().getOrDefault("", Sighting.NONE);
+  }
+
+  void noteSighting(Sighting sighting) {
+    if (!sighting.equals(sighting())) {
+      state.sighting.put("", sighting);
+    }
+  }
+
   Frontiers frontiers() {
     return state.frontiers;
   }

@@ -22,8 +22,8 @@ import obligo.formats.ByteWriter;
  * unwatched = 0 until (0 0 statesFrom)?      see {@link FirstWatch}
  * item     = see {@link SavedMap}, of {@link ExactWriters}, {@link Doubts} or locked-out writers.
  *            From version 10 also of {@link Holes}, the {@link TokenWatch} or the {@link WritersClock},
- *            and from version 11 of the {@link ForgottenTime}, the {@link SourceSettings.Note} or
- *            {@link RecordCounts.Bad}
+ *            and from version 11 of the {@link ForgottenTime}, the {@link SourceSettings.Note},
+ *            {@link RecordCounts.Bad} or a {@link Sighting}
  * lost     = from until                      no such time is as small as a tag
  * </pre>
  */
@@ -62,6 +62,7 @@ final class SourceState {
       new SavedMap<>(
           SourceSettings.Note.TAG, SourceSettings.Note::write, SourceSettings.Note::read);
 
+  final SavedMap<Sighting> sighting = new SavedMap<>(Sighting.TAG, Sighting::write, Sighting::read);
   final TokenWatch tokens = new TokenWatch();
   final ForgottenTime forgotten = new ForgottenTime();
 
@@ -106,6 +107,7 @@ final class SourceState {
             writersClock.anchors,
             forgotten.saved,
             settings,
+            sighting,
             bad);
   }
 
@@ -213,6 +215,9 @@ final class SourceState {
     }
     if (!source.isByArrival()) {
       tokens.byWriter.removeIf(_ -> true);
+    }
+    if (!source.isOfATopic()) {
+      sighting.removeIf(_ -> true);
     }
     if (!source.isByClock()) {
       steady.giveUpAll();

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * are on one machine and of one build, so this has no version.
  *
  * <pre>
- * post    = problem knownId name id partitions isCompacted trouble epochs answeredAfter watchedFor keptFrom count end* count part*
+ * post    = problem knownId name id partitions isCompacted trouble epochs calmAt backFor answeredAfter watchedFor keptFrom count end* count part*
  * part    = partition from next leaderEpoch followsLoss idleAt count message* wasCompacted
  * message = offset leaderEpoch timestamp isTooLarge hasValue value?
  * </pre>
@@ -76,9 +76,16 @@ public record TopicPost(
    * How the brokers were when this post was made.
    *
    * @param sumOfEpochs of all partitions' leaders, which changes whenever one fails or restarts
+   * @param calmAtMs a time of the node's after which they were open, and had been for longer than a
+   *     producer's retry if any trouble was seen before. Or 0
+   * @param backForMs how long ago they first answered after the last trouble that was seen, or 0
    */
-  public record Brokers(Trouble trouble, long sumOfEpochs) {
+  public record Brokers(Trouble trouble, long sumOfEpochs, long calmAtMs, long backForMs) {
     public static final Brokers WELL = new Brokers(Trouble.NONE, 0);
+
+    public Brokers(Trouble trouble, long sumOfEpochs) {
+      this(trouble, sumOfEpochs, 0, 0);
+    }
   }
 
   /**
@@ -163,6 +170,13 @@ public record TopicPost(
         problem, "", unknown, new Brokers(trouble, 0), 0, 0, 0, List.of(), List.of());
   }
 
+  /** See {@link Brokers}. */
+  public TopicPost withSightings(long calmAtMs, long backForMs) {
+    var seen = new Brokers(brokers.trouble, brokers.sumOfEpochs, calmAtMs, backForMs);
+    return new TopicPost(
+        problem, knownId, topic, seen, answeredAfterMs, watchedForMs, keptFromMs, ends, parts);
+  }
+
   public byte[] toBytes() {
     var out = new ByteWriter(1 << 12);
     List.of(problem, knownId, topic.name, topic.id).forEach(out::writeText);
@@ -170,6 +184,8 @@ public record TopicPost(
     out.writeBool(topic.isCompacted);
     out.writeVarint(List.of(Trouble.values()).indexOf(brokers.trouble));
     out.writeVarint(brokers.sumOfEpochs);
+    out.writeVarint(brokers.calmAtMs);
+    out.writeVarint(brokers.backForMs);
     out.writeVarint(answeredAfterMs);
     out.writeVarint(watchedForMs);
     out.writeVarint(keptFromMs);
@@ -213,7 +229,9 @@ public record TopicPost(
     var brokers =
         new Brokers(
             Trouble.values()[in.readBelow(Trouble.values().length)],
-            in.readAtMost(Long.MAX_VALUE - 1));
+            in.readAtMost(Long.MAX_VALUE - 1),
+ in.readAtMost(Long.MAX_VALUE),
+ in.readAtMost(Long.MAX_VALUE / 2));
     long answeredAfterMs = in.readAtMost(Long.MAX_VALUE);
     long watchedForMs = in.readAtMost(Long.MAX_VALUE / 2);
     long keptFromMs = in.readAtMost(Long.MAX_VALUE);

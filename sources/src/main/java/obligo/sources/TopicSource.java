@@ -79,8 +79,11 @@ public final class TopicSource {
   private long answeredMs;
   private long askedToCloseMs;
 
-  /** For a source of one node that has begun. {@code journal} must save each entry, in order. */
-  public TopicSource(LiveSource live, Consumer<Batcher.Placed> journal, long nowMs) {
+  /**
+   * For a source of one node that has begun. {@code journal} must save each entry, in order. {@code
+   * log} is told why producers are taken to have dropped records.
+   */
+  public TopicSource(LiveSource live, Consumer<Batcher.Placed> journal, Consumer<String> log, long nowMs) {
     this.live = live;
     this.context = live.context();
     this.node = context.source().nodes().getFirst();
@@ -93,7 +96,7 @@ public final class TopicSource {
     }
     heardMs = nowMs;
     lastLossMs = nowMs;
-    watch = new TopicWatch(live, record -> forThisNode(record).matters(), nowMs);
+    watch = new TopicWatch(live, record -> forThisNode(record).matters(), log, nowMs);
   }
 
   /** For a topic that is read again, because its offsets were lost with the journal. */
@@ -106,7 +109,7 @@ public final class TopicSource {
   public void take(TopicPost post, List<TopicRecords> parts, long nowMs) {
     heardMs = nowMs;
     problem = post.problem();
-    if (watch.noteTrouble(post.brokers().trouble(), nowMs)) {
+    if (watch.noteBrokers(post.brokers(), nowMs)) {
       journal.accept(live.noteOffsets(List.of(), nowMs));
     }
     if (post.topic().partitions() == 0 || !post.knownId().equals(offsets.id())) {
@@ -115,8 +118,8 @@ public final class TopicSource {
     boolean isReadable = post.topic().id().equals(offsets.id()) && !post.topic().isCompacted();
     describe(post.topic(), nowMs);
     boolean hasAnswers = isReadable && post.answeredAfterMs() > 0;
-    if (hasAnswers) {
-      watch.noteAnswer(post, nowMs);
+    if (hasAnswers && watch.noteAnswer(post, nowMs)) {
+      journal.accept(live.noteOffsets(List.of(), nowMs));
     }
     if (context.source().times().epochAt(post.keptFromMs()) == context.firstEpoch()) {
       live.firstWatch().beginsBy(post.keptFromMs());
@@ -517,13 +520,18 @@ public final class TopicSource {
               () -> {
                 offsets.set(part.partition(), mark);
                 pauses.put(part.partition(), holes.pauses());
-                holes.found().forEach(it -> live.doubts().addGap(it.fromMs(), it.untilMs()));
+                holes.found().forEach(this::addGapOfAHole);
                 frontiers.wrote(writer, credible.greatest(taken, end + 1));
                 frontiers.isAlive(writer, idleAtMs);
               }));
       if (mark.hasLoss() && reachedMs() > reachedMs) {
         throw new IllegalStateException("partition " + writer + " has passed a loss without a gap");
       }
+    }
+
+    private void addGapOfAHole(LostTimes.Span hole) {
+      live.doubts().addGap(hole.fromMs(), hole.untilMs());
+      watch.logGap(hole, "the times of partition " + writer + " were steady, and have a hole");
     }
 
     /** The record at that index is not taken yet, but shows how far its partition has come. */

@@ -1,8 +1,10 @@
 package obligo.sources;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -11,17 +13,23 @@ import java.util.function.Predicate;
  * saved, or a {@link BacklogScan} has looked through it. Long {@link BrokerTrouble} becomes a gap.
  */
 final class TopicWatch {
+  private static final long SAVE_EVERY_MS = 5000;
+
   private final LiveSource live;
   private final Source source;
   private final Offsets offsets;
   private final Predicate<SourceRecord> matters;
   private final BrokerOutages outages;
+  private final Consumer<String> log;
   private BacklogScan scan;
+  private long savedMs;
 
-  /** A successor finds it again, since it is not watched until its backlog is saved. */
-  private LostTimes.Span overdue = new LostTimes.Span(0, 0);
+  /** The start of the last outage that was logged as a gap. */
+  private long loggedSinceMs;
 
-  TopicWatch(LiveSource live, Predicate<SourceRecord> matters, long nowMs) {
+  TopicWatch(LiveSource live, Predicate<SourceRecord> matters, Consumer<String> log, long nowMs) {
+    this.log = log;
+    savedMs = nowMs;
     this.live = live;
     this.matters = matters;
     source = live.context().source();
@@ -42,40 +50,77 @@ final class TopicWatch {
   }
 
   /** Returns whether that must be saved. */
-  boolean noteTrouble(TopicPost.Trouble trouble, long nowMs) {
-    if (trouble == TopicPost.Trouble.NONE) {
+  boolean noteBrokers(TopicPost.Brokers brokers, long nowMs) {
+    Sighting last = live.sighting().upTo(nowMs);
+    long calmMs = Math.max(last.calmMs(), brokers.calmAtMs() > nowMs ? 0 : brokers.calmAtMs());
+    live.noteSighting(new Sighting(last.answeredMs(), calmMs, last.overdue()));
+    if (brokers.trouble() == TopicPost.Trouble.NONE) {
       return false;
     }
     boolean areAllSteady = offsets.rhythms().allMatch(Rhythm::isSteady);
-    // A successor begins from the time that was watched, which the waits for producers hold back.
-    // But the brokers were open when they took the newest record of every partition.
-    long writtenMs = offsets.rhythms().mapToLong(Rhythm::reachedMs).min().orElse(0);
-    long seenMs = Math.max(outages.lastSeenMs(), Math.min(writtenMs, nowMs));
-    return offsets.trouble().note(trouble, areAllSteady, source, seenMs, nowMs);
+    long seenMs = Math.max(answeredMs(), calmMs);
+    return offsets.trouble().note(brokers.trouble(), areAllSteady, source, seenMs, nowMs);
   }
 
-  /** Producers may be stuck at a deposed leader, so that is an outage until it has become a gap. */
-  void noteAnswer(TopicPost post, long nowMs) {
+  /** A successor's outages begin at the time that was watched, which the waits hold back. */
+  private long answeredMs() {
+    return Math.max(outages.lastSeenMs(), live.sighting().answeredMs());
+  }
+
+  /**
+   * Returns whether that must be saved. Producers may be stuck at a deposed leader, so that is an
+   * outage until it has become a gap.
+   */
+  boolean noteAnswer(TopicPost post, long nowMs) {
     BrokerTrouble trouble = offsets.trouble();
+    boolean hadTrouble = trouble.lasts();
     long byMs = nowMs - post.watchedForMs();
-    long seenMs = outages.lastSeenMs();
+    long seenMs = answeredMs();
     long keptFromMs = byMs - source.requireKafka().maxOutageMs();
+    LostTimes.Span overdue = overdue();
     if (keptFromMs > seenMs && trouble.noteLongAbsence(post.brokers(), seenMs, byMs)) {
       boolean isSealed = overdue.untilMs() <= live.sealedUntilMs();
       overdue = new LostTimes.Span(isSealed ? seenMs : overdue.fromMs(), keptFromMs);
     }
-    Optional<LostTimes.Span> gap = trouble.noteAnswer(post.brokers(), source, byMs);
-    gap.ifPresent(it -> live.doubts().addGap(earliestDropMs(it, nowMs), it.untilMs()));
+    Optional<LostTimes.Span> gap = trouble.noteAnswer(post.brokers(), source, byMs, nowMs);
+    gap.ifPresent(it -> addGap(it, nowMs));
     if (!trouble.lasts() || gap.isPresent()) {
-      outages.noteAnswers(
-          trouble.lasts() ? trouble.sinceMs() : byMs, Math.min(post.answeredAfterMs(), nowMs));
+      seenMs = Math.min(post.answeredAfterMs(), nowMs);
+      outages.noteAnswers(trouble.lasts() ? trouble.sinceMs() : byMs, seenMs);
     }
+    live.noteSighting(new Sighting(seenMs, live.sighting().calmMs(), overdue));
     update();
+    // While it waits for producers or scans, it may take no message, and so save nothing else.
+    boolean mayTakeNothing = outages.isAnyAwaited() || scan.isUnderWay();
+    boolean isDue =
+        (hadTrouble && !trouble.lasts())
+            || (mayTakeNothing && Math.abs(nowMs - savedMs) >= SAVE_EVERY_MS);
+    savedMs = isDue ? nowMs : savedMs;
+    return isDue;
   }
 
-  /** The time whose records may have had to wait for the brokers longer than producers do. */
+  private void addGap(LostTimes.Span outage, long nowMs) {
+    long fromMs = earliestDropMs(outage, nowMs);
+    live.doubts().addGap(fromMs, outage.untilMs());
+    long sinceMs = offsets.trouble().sinceMs();
+    if (sinceMs != loggedSinceMs) {
+      loggedSinceMs = sinceMs;
+      logGap(
+          new LostTimes.Span(fromMs, outage.untilMs()),
+          "the brokers were not seen open for over max_outage after " + Instant.ofEpochMilli(sinceMs));
+    }
+  }
+
+  void logGap(LostTimes.Span gap, String why) {
+    log.accept(
+        "%s to %s ends as a gap, since %s"
+            .formatted(
+                Instant.ofEpochMilli(gap.fromMs()), Instant.ofEpochMilli(gap.untilMs()), why));
+  }
+
+  /** See {@link Sighting}. */
   LostTimes.Span overdue() {
-    return overdue;
+    return live.sighting().overdue();
   }
 
   /** A producer that was behind when an outage began may drop what it had kept from before. */

@@ -85,6 +85,77 @@ class DroppedRecordsTest {
     assertGapFrom100sTo(0);
   }
 
+  @ParameterizedTest(name = "after an earlier outage: {0}")
+  @ValueSource(booleans = {false, true})
+  void norAnyInWhichItsPredecessorHadAnswersAndWasOnlyBehindWithReading(boolean failedBefore) {
+    begin(TOPIC);
+    readUntil(100_000, 1000);
+    if (failedBefore) {
+      failUntil(115_000, Trouble.SILENCE);
+    }
+    writeTicks(101_000, 165_000);
+    answerWithNoMessagesUntil(145_000);
+    if (!failedBefore) {
+      readOneMessage();
+    }
+
+    node.failOverFor(5_000);
+    failUntil(165_000, Trouble.SILENCE);
+    epochs++;
+    readUntil(400_000, 1000);
+
+    assertGapFrom100sTo(0);
+  }
+
+  @Test
+  void norDoesItTakeTheRecordsOfSuchATimeForOverdue() {
+    begin(TOPIC);
+    readUntil(100_000, 1000);
+    failUntil(115_000, Trouble.SILENCE);
+    epochs++;
+    writeTicks(101_000, 120_000);
+    writeTicks(130_000, 200_000);
+    answerWithNoMessagesUntil(200_000);
+    readOneMessage();
+
+    node.failOverFor(0);
+    readUntil(400_000, 1000);
+
+    assertGapFrom100sTo(0);
+  }
+
+  /** The node has no leader from 100 s to 140 s, and then hears of trouble until 160 s. */
+  @ParameterizedTest(name = "calm at {0} ms")
+  @CsvSource({"135000, 0", "100000, 160000", "900000, 160000"})
+  void anOutageBeginsNoSoonerThanItsReaderLastSawTheBrokersCalm(long calmMs, long gapUntilMs) {
+    begin(TOPIC);
+    readUntil(100_000, 1000);
+    node.failOverFor(40_000);
+    node.feed(
+        TopicPost.saying("it fails", Trouble.SILENCE).withSightings(Shop.NOON_MS + calmMs, 0));
+    failUntil(160_000, Trouble.SILENCE);
+    writeTicks(101_000, 160_000);
+    epochs++;
+    readUntil(400_000, 1000);
+    assertGapFrom100sTo(gapUntilMs);
+  }
+
+  /** The last trouble is reported at 135 s, and the node's next answer comes at 160 s. */
+  @ParameterizedTest(name = "back at {0} ms")
+  @CsvSource({"145000, 0", "155000, 155000", "130000, 160000"})
+  void andEndsWhenItFirstSawThemBack(long backMs, long gapUntilMs) {
+    begin(TOPIC);
+    readUntil(100_000, 1000);
+    failUntil(140_000, Trouble.SILENCE);
+    node.runUntil(160_000);
+    writeTicks(101_000, 160_000);
+    epochs++;
+    node.feed(answer(Trouble.NONE, List.of()).withSightings(0, 160_000 - backMs));
+    readUntil(400_000, 1000);
+    assertGapFrom100sTo(gapUntilMs);
+    assertThat(node.logged).hasSize(gapUntilMs == 0 ? 0 : 1).allMatch(it -> it.contains("brokers"));
+  }
+
   @ParameterizedTest(name = "open for {0} s")
   @CsvSource({"2, 170000", "20, 0"})
   void twoOutagesAreOneIfProducersMayHaveMissedTheTimeBetween(long seconds, long gapUntilMs) {
@@ -459,17 +530,32 @@ class DroppedRecordsTest {
       int from = (int) node.topic().position(node.clock()).partitions().getFirst().offset();
       List<Message> unread = log.subList(from, log.size());
       var part = new Part(0, from, log.size(), 0, false, cuts ? node.clock() : 0, unread);
-      node.feed(
-          new TopicPost(
-              "",
-              "id",
-              new Description("t", "id", 1, false),
-              new Brokers(trouble, epochs),
-              node.clock(),
-              0,
-              0,
-              List.of((long) log.size()),
-              List.of(part)));
+      node.feed(answer(trouble, List.of(part)));
     }
+  }
+
+  private void answerWithNoMessagesUntil(long timeMs) {
+    while (node.nowMs < timeMs) {
+      node.runUntil(node.nowMs + 500);
+      node.feed(answer(Trouble.NONE, List.of()));
+    }
+  }
+
+  private void readOneMessage() {
+    int from = (int) node.topic().position(node.clock()).partitions().getFirst().offset();
+    node.feed(answer(Trouble.NONE, List.of(unread(0, from, log.subList(0, from + 1)))));
+  }
+
+  private TopicPost answer(Trouble trouble, List<Part> parts) {
+    return new TopicPost(
+        "",
+        "id",
+        new Description("t", "id", 1, false),
+        new Brokers(trouble, epochs),
+        node.clock(),
+        0,
+        0,
+        List.of((long) log.size()),
+        parts);
   }
 }

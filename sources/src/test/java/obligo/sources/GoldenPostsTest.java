@@ -162,4 +162,12 @@ class GoldenPostsTest {
     node.runUntil(21_000);
     GOLDEN.pin("topic-position", node.position.orElseThrow());
   }
+
+  @Test
+  void soIsWhenItsBrokersWereLastSeen() {
+    var node = new TestNode(TopicSourceTest.TOPIC);
+    node.runUntil(20_000);
+    node.feed(TopicPost.saying("", TopicPost.Trouble.SILENCE).withSightings(node.clock() - 9, 0));
+    GOLDEN.pin("topic-sighting", node.lastEntry());
+  }
 }

@@ -21,6 +21,7 @@ final class TestNode {
   private record Entry(Batcher.Placed placed, long stampMs) {}
 
   final List<Batch> batches = new ArrayList<>();
+  final List<String> logged = new ArrayList<>();
   Schema newest = Shop.RULES.schema();
   long nowMs;
   boolean expectsHistory = true;
@@ -362,7 +363,7 @@ final class TestNode {
     if (next.isOfATopic()) {
       topic =
           Optional.of(
-              new TopicSource(next, it -> entries.add(new Entry(it, next.stampMs())), clock()));
+              new TopicSource(next, it -> entries.add(new Entry(it, next.stampMs())), logged::add, clock()));
     }
     return next;
   }

@@ -30,9 +30,13 @@ import obligo.sources.TopicSource;
 import obligo.storage.Outcome;
 import obligo.storage.SourceJournal;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Joins a {@link LiveSource} to the journal and the clock, for one term and on one thread. */
 final class SourceTerm {
+  private static final Logger LOG = LoggerFactory.getLogger(SourceTerm.class);
+
   /** Events wait in the journal for an overloaded monitor, but only for so long. */
   private static final long OVERLOAD_PATIENCE_MS = 10_000;
 
@@ -152,7 +156,7 @@ final class SourceTerm {
     }
     long servedMs = source.lastServedMs();
     if (source.isOfATopic()) {
-      topic = new TopicSource(source, this::savePost, nowMs);
+      topic = new TopicSource(source, this::savePost, gap -> LOG.warn("{}: {}", context.source().at(), gap), nowMs);
       topic.passOverEpochsBefore(monitor.firstUnjudgedEpoch(), monitor.bookmark());
     } else if (origins.mayBeRestored(time.folderSince(servedMs), servedMs)) {
       noteRestore(

@@ -3,6 +3,7 @@ package obligo.testbed.sources;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -229,6 +230,7 @@ final class OrdersCluster implements AutoCloseable {
       assertThat(records.saved()).isEqualTo(orders.events(Orders.SERVICES.indexOf(node.name())));
       assertThat(records.late()).isZero();
     }
+    printAnyGaps();
     var logged = new Judged(orders);
     try (var log = new Subscriber(cluster.connection().any(), VerdictQuery.ALL)) {
       log.forEach(
@@ -239,6 +241,22 @@ final class OrdersCluster implements AutoCloseable {
     assertThat(logged.isComplete()).isTrue();
     if (broker.isPresent()) {
       keepAliveUntil(() -> inKafka(orders).isComplete());
+    }
+  }
+
+  private void printAnyGaps() throws InterruptedException {
+    logged(Verdict.UNDECIDED).stream()
+        .collect(
+            Collectors.groupingBy(
+                it -> it.rule() + " is undecided (" + it.reason().orElse("").replaceAll("\\d+", "N") + ")",
+                Collectors.summarizingLong(LoggedVerdict::epoch)))
+        .forEach((why, epochs) -> System.out.println(why + " in the epochs " + epochs));
+    for (Processes.Child child : cluster.children()) {
+      try (Stream<String> lines = Files.lines(child.log())) {
+        lines.filter(it -> it.contains("as a gap")).forEach(System.out::println);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
   }
 
