@@ -37,4 +37,4 @@ A model that wrote none of this asked which faults of `PostsUnderFaultsTest` cou
 | a digest of the body in a header | Not built. The leader would have to digest every post, and could not know one that returns in parts |
 | the first 2 KiB of the body in a header | Kept. The leader goes on as if those had arrived. It adds up to 2.7 KB to each post that is passed on |
 
-`RefusedPostsTest` has the case. A post whose first event ends after those bytes, and a writer's own request that ends before its first record, still leave the gap.
+`RefusedPostsTest` has the case. A post whose first event ends after those bytes, one that a leader refuses with an unread part and has saved before, and a writer's own request that ends before its first record, still leave the gap.

@@ -49,7 +49,9 @@ final class BrokerWatch implements Runnable {
 
   private Moment unbrokenSince(Moment now) {
     Run last = run;
-    return last != null && now.mostMsAfter(last.lastAsked) <= TopicPost.MOST_MS_BETWEEN_ANSWERS ? last.firstAnswered : now;
+    return last != null && now.mostMsAfter(last.lastAsked) <= TopicPost.MOST_MS_BETWEEN_ANSWERS
+        ? last.firstAnswered
+        : now;
   }
 
   @Override
@@ -64,7 +66,8 @@ final class BrokerWatch implements Runnable {
           }
         } catch (KafkaException | BadInput e) {
           // The run is broken by the silence, and the topic's reader reports the same trouble.
-          if (!(e instanceof TimeoutException && pauses.explainATimeout(Moment.now(), LONGEST_EXCUSED_PAUSE_MS))) {
+          if (!(e instanceof TimeoutException
+              && pauses.explainATimeout(Moment.now(), LONGEST_EXCUSED_PAUSE_MS))) {
             spells.noteTrouble();
           }
           Thread.sleep(AFTER_A_FAILURE_MS);

@@ -5,8 +5,9 @@ import java.util.Deque;
 import java.util.Optional;
 
 /**
- * The last spells in which a topic's brokers answered, and no trouble was seen. They bound an outage
- * more closely than a node's own answers do, which are slower and stop while it has no leader.
+ * The last spells in which a topic's brokers answered, and no trouble was seen. They bound an
+ * outage more closely than a node's own answers do, which are slower and stop while it has no
+ * leader.
  */
 final class OpenSpells {
   private static final int MOST = 16;

@@ -74,13 +74,16 @@ final class TopicReader implements Runnable {
   /** Other failures, such as a wrong password, say nothing of how producers fare. */
   private Trouble troubleOf(RuntimeException failure) {
     return switch (failure) {
-      case TimeoutException _ when watch.watchedForMs() == 0 && !wasBrieflyPaused() -> Trouble.SILENCE;
+      case TimeoutException _ when watch.watchedForMs() == 0 && !wasBrieflyPaused() ->
+          Trouble.SILENCE;
       case TrustedBrokers.Deposed _ -> Trouble.DEPOSED_LEADER;
       default -> Trouble.NONE;
     };
   }
 
-  /** If the brokers are silent, the next timeout says so. A longer pause could hide a long outage. */
+  /**
+   * If the brokers are silent, the next timeout says so. A longer pause could hide a long outage.
+   */
   private boolean wasBrieflyPaused() {
     return watch.pauses().explainATimeout(Moment.now(), source.requireKafka().maxOutageMs() / 2);
   }

@@ -128,7 +128,8 @@ class RefusedPostsTest {
     return "{\"type\": \"%s\", \"id\": %d, \"ts\": %d}\n".formatted(type, id, timeMs);
   }
 
-  private static void postCutShort(LocalServers cluster, String process, String headers, String start) throws IOException {
+  private static void postCutShort(
+      LocalServers cluster, String process, String headers, String start) throws IOException {
     URI uri = cluster.request(process, "/v1/nodes/b/events?writer=w", cluster.token).build().uri();
     try (var socket = new Socket(uri.getHost(), uri.getPort())) {
       String request =

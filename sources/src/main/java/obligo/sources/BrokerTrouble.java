@@ -54,7 +54,8 @@ final class BrokerTrouble {
    * The true leaders have answered, first by that time. Returns what must end as a gap. That grows
    * with each answer while a deposed leader is about.
    */
-  Optional<LostTimes.Span> noteAnswer(TopicPost.Brokers brokers, Source source, long byMs, long nowMs) {
+  Optional<LostTimes.Span> noteAnswer(
+      TopicPost.Brokers brokers, Source source, long byMs, long nowMs) {
     boolean wasElected = brokers.sumOfEpochs() != sumOfEpochs;
     sumOfEpochs = brokers.sumOfEpochs();
     if (!lasts) {

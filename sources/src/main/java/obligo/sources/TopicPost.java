@@ -230,8 +230,8 @@ public record TopicPost(
         new Brokers(
             Trouble.values()[in.readBelow(Trouble.values().length)],
             in.readAtMost(Long.MAX_VALUE - 1),
- in.readAtMost(Long.MAX_VALUE),
- in.readAtMost(Long.MAX_VALUE / 2));
+            in.readAtMost(Long.MAX_VALUE),
+            in.readAtMost(Long.MAX_VALUE / 2));
     long answeredAfterMs = in.readAtMost(Long.MAX_VALUE);
     long watchedForMs = in.readAtMost(Long.MAX_VALUE / 2);
     long keptFromMs = in.readAtMost(Long.MAX_VALUE);

@@ -83,7 +83,8 @@ public final class TopicSource {
    * For a source of one node that has begun. {@code journal} must save each entry, in order. {@code
    * log} is told why producers are taken to have dropped records.
    */
-  public TopicSource(LiveSource live, Consumer<Batcher.Placed> journal, Consumer<String> log, long nowMs) {
+  public TopicSource(
+      LiveSource live, Consumer<Batcher.Placed> journal, Consumer<String> log, long nowMs) {
     this.live = live;
     this.context = live.context();
     this.node = context.source().nodes().getFirst();

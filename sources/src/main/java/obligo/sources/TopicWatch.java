@@ -107,7 +107,8 @@ final class TopicWatch {
       loggedSinceMs = sinceMs;
       logGap(
           new LostTimes.Span(fromMs, outage.untilMs()),
-          "the brokers were not seen open for over max_outage after " + Instant.ofEpochMilli(sinceMs));
+          "the brokers were not seen open for over max_outage after "
+              + Instant.ofEpochMilli(sinceMs));
     }
   }
 

@@ -363,7 +363,8 @@ final class TestNode {
     if (next.isOfATopic()) {
       topic =
           Optional.of(
-              new TopicSource(next, it -> entries.add(new Entry(it, next.stampMs())), logged::add, clock()));
+              new TopicSource(
+                  next, it -> entries.add(new Entry(it, next.stampMs())), logged::add, clock()));
     }
     return next;
   }

@@ -156,7 +156,9 @@ final class SourceTerm {
     }
     long servedMs = source.lastServedMs();
     if (source.isOfATopic()) {
-      topic = new TopicSource(source, this::savePost, gap -> LOG.warn("{}: {}", context.source().at(), gap), nowMs);
+      topic =
+          new TopicSource(
+              source, this::savePost, gap -> LOG.warn("{}: {}", context.source().at(), gap), nowMs);
       topic.passOverEpochsBefore(monitor.firstUnjudgedEpoch(), monitor.bookmark());
     } else if (origins.mayBeRestored(time.folderSince(servedMs), servedMs)) {
       noteRestore(

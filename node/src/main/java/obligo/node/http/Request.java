@@ -133,7 +133,9 @@ final class Request implements AutoCloseable {
     return body;
   }
 
-  /** See {@link RequestBody#start}. A process that passed it on may have told more than has come. */
+  /**
+   * See {@link RequestBody#start}. A process that passed it on may have told more than has come.
+   */
   RequestBody.Start bodyStart(Duration patience) {
     RequestBody.Start come = body.start(patience);
     try {

@@ -248,7 +248,11 @@ final class OrdersCluster implements AutoCloseable {
     logged(Verdict.UNDECIDED).stream()
         .collect(
             Collectors.groupingBy(
-                it -> it.rule() + " is undecided (" + it.reason().orElse("").replaceAll("\\d+", "N") + ")",
+                it ->
+                    it.rule()
+                        + " is undecided ("
+                        + it.reason().orElse("").replaceAll("\\d+", "N")
+                        + ")",
                 Collectors.summarizingLong(LoggedVerdict::epoch)))
         .forEach((why, epochs) -> System.out.println(why + " in the epochs " + epochs));
     for (Processes.Child child : cluster.children()) {
