@@ -14,12 +14,13 @@ import obligo.model.Field;
 public record Index(int id, QueryName name, EventType type, List<Field> key) {
   /** Gives the sink an event's key. If a field of it is absent, it gives nothing and is false. */
   public boolean key(Event event, ValueSink sink) {
-    for (int i = 0; i < key.size(); i++) {
+    int size = key.size();
+    for (int i = 0; i < size; i++) {
       if (key.get(i).isAbsentIn(event)) {
         return false;
       }
     }
-    for (int i = 0; i < key.size(); i++) {
+    for (int i = 0; i < size; i++) {
       sink.field(event, key.get(i));
     }
     return true;

@@ -38,11 +38,12 @@ public record Projection(EventType type, List<Field> fields, EventType packed) {
   }
 
   private static Event copy(Event source, List<Field> from, Event blank, List<Field> to) {
-    for (int i = 0; i < from.size(); i++) {
-      if (from.get(i).isAbsentIn(source)) {
+    for (int i = from.size() - 1; i >= 0; i--) {
+      Field field = from.get(i);
+      if (field.isAbsentIn(source)) {
         to.get(i).leaveOutOf(blank);
       } else {
-        copy(source, from.get(i), blank, to.get(i).slot());
+        copy(source, field, blank, to.get(i).slot());
       }
     }
     return blank;

@@ -1,6 +1,6 @@
 package obligo.protocol;
 
-import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import obligo.model.Epochs;
@@ -30,7 +30,7 @@ public final class DueEpochs {
       lasts = bits != 0 ? NONE : new long[] {last};
       return;
     }
-    var ranges = new Long2LongAVLTreeMap();
+    var ranges = new Long2LongOpenHashMap();
     ranges.defaultReturnValue(-1);
     for (int row = 0; row < batch.size(); row++) {
       long first = firstOf(batch, row);
@@ -40,12 +40,14 @@ public final class DueEpochs {
     }
     var starts = new LongArrayList();
     var ends = new LongArrayList();
-    for (var range : ranges.long2LongEntrySet()) {
-      if (!ends.isEmpty() && range.getLongKey() <= ends.topLong() + 1) {
-        ends.push(Math.max(ends.popLong(), range.getLongValue()));
+    long[] ascending = ranges.keySet().toLongArray();
+    Arrays.sort(ascending);
+    for (long first : ascending) {
+      if (!ends.isEmpty() && first <= ends.topLong() + 1) {
+        ends.push(Math.max(ends.popLong(), ranges.get(first)));
       } else {
-        starts.push(range.getLongKey());
-        ends.push(range.getLongValue());
+        starts.push(first);
+        ends.push(ranges.get(first));
       }
     }
     firsts = starts.toLongArray();

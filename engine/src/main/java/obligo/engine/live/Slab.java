@@ -609,7 +609,7 @@ final class Slab implements InstanceHolder {
           || pending.logsEvidenceOf(Verdict.MET)) {
         instance(each).decide(pending, Verdict.MET, "");
       } else if (declared.isOpen(entry(each), slot)) {
-        pending.decide(declared, entry(each), slot, Verdict.MET, null);
+        pending.meet(declared, entry(each), slot, 1);
       }
     }
     leave(instance, InstanceState.DECIDED);

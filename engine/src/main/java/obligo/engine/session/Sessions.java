@@ -460,7 +460,7 @@ public final class Sessions implements Peers {
 
   @Override
   public boolean hasHandedBack(long epochs) {
-    return handedBack.stream()
+    return !handedBack.isEmpty() && handedBack.stream()
         .map(each -> each.batch.obligations)
         .anyMatch(batch -> batch.lastEpoch() - turns.present() >= epochs);
   }

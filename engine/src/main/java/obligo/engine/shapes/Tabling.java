@@ -22,6 +22,6 @@ public enum Tabling {
   }
 
   public boolean countsNodes() {
-    return compareTo(NODES) >= 0;
+    return this == NODES || this == STATE_AT_A_GROUP || this == NONE;
   }
 }

@@ -48,7 +48,11 @@ public final class Bits {
   }
 
   static int count(long[] row) {
-    return Arrays.stream(row).mapToInt(Long::bitCount).sum();
+    int count = 0;
+    for (long word : row) {
+      count += Long.bitCount(word);
+    }
+    return count;
   }
 
   static boolean any(long[] row, int from, int to) {

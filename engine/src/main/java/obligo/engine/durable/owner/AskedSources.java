@@ -70,6 +70,9 @@ public final class AskedSources {
 
   /** All of them, beginning after the one with this number. */
   List<AskedSource> inTurnAfter(int number) {
+    if (byNumber.isEmpty()) {
+      return List.of();
+    }
     List<AskedSource> all = new ArrayList<>(byNumber.tailMap(number, false).values());
     all.addAll(byNumber.headMap(number, true).values());
     return all;
@@ -312,7 +315,7 @@ public final class AskedSources {
   }
 
   public boolean areWritten() {
-    return all().stream().allMatch(AskedSource::isWritten);
+    return byNumber.isEmpty() || all().stream().allMatch(AskedSource::isWritten);
   }
 
   /** Writes the cursors, for a cut that follows at once. */

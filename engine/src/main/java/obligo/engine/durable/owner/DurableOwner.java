@@ -127,7 +127,12 @@ public final class DurableOwner {
   }
 
   public boolean hasNews() {
-    return !isConsistent() || sources.all().stream().anyMatch(AskedSource::hasNews);
+    for (AskedSource asked : sources.all()) {
+      if (asked.hasNews()) {
+        return true;
+      }
+    }
+    return !isConsistent();
   }
 
   /** What is left of the instances that have been folded on another path. */
@@ -181,6 +186,9 @@ public final class DurableOwner {
       }
     }
     List<StoredInstance> reviewed = review.take(budget);
+    if (reviewed.isEmpty()) {
+      return work + budget - left;
+    }
     Map<InstanceId, StoredInstance> byId = new LinkedHashMap<>();
     reviewed.stream().filter(row -> row.step == null).forEach(row -> byId.put(row.id, row));
     return work

@@ -48,6 +48,9 @@ public final class RollCalls {
 
   public void tick(long timeMs) {
     nowMs = timeMs;
+    if (calls.isEmpty()) {
+      return;
+    }
     List<Call> over =
         calls.stream().filter(call -> call.absent().isEmpty() || call.untilMs() <= nowMs).toList();
     calls.removeAll(over);
