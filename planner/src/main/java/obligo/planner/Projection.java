@@ -33,7 +33,8 @@ public record Projection(EventType type, List<Field> fields, EventType packed) {
     return copy(values.asEvent(), packed.fields(), type.blank(), fields);
   }
 
-  Field packed(Field field) {
+  /** The same field, as the {@link Values} have it. */
+  public Field packed(Field field) {
     return packed.fields().get(fields.indexOf(field));
   }
 

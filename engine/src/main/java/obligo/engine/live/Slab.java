@@ -275,6 +275,16 @@ final class Slab implements InstanceHolder {
     }
   }
 
+  /** How many lookups and matches it takes to judge an instance. */
+  long factsOf(int instance) {
+    long facts = 0;
+    for (int link = firstLink(instance); link < endOfLinks(instance); link++) {
+      SlabBatch batch = batchOf(link);
+      facts += batch == null ? 0 : 1L + batch.matchesOf(obligationOf(link), Integer.MAX_VALUE);
+    }
+    return facts;
+  }
+
   int endOfLinks(int instance) {
     return firstLink(instance) + shapes.slots(shape(instance));
   }

@@ -1,5 +1,7 @@
 package obligo.engine.live;
 
+import obligo.engine.shapes.Balance;
+import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.ints.IntPriorityQueue;
 import obligo.engine.late.Relocation;
 import obligo.engine.owner.InstanceState;
@@ -112,7 +114,8 @@ final class SlabJudge {
   }
 
   private void evaluate(Slab slab, int instance) {
-    Forecast forecast = forecast(slab, instance);
+    Forecast byBalance = forecastByBalance(slab, instance);
+    Forecast forecast = byBalance == null ? forecast(slab, instance) : byBalance;
     if (forecast.isProved() && handOnIfDoubted(slab, instance, forecast.verdict())) {
       return;
     }
@@ -167,6 +170,13 @@ final class SlabJudge {
         context.pending().logsEvidenceOf(verdict)
             ? FACTS_A_UNIT * context.lanes().countFailure()
             : 0;
+  }
+
+  private @Nullable Forecast forecastByBalance(Slab slab, int instance) {
+    Balance balance = slab.shapes.balanceOf(slab.rule(instance));
+    Forecast forecast = balance == null ? null : new BalanceJudge(slab, instance).forecast(balance);
+    factsRead += forecast == null ? 0 : FACTS_A_UNIT + slab.factsOf(instance);
+    return forecast;
   }
 
   /** What the evaluator makes of all of an instance's answers. They are left in the facts. */

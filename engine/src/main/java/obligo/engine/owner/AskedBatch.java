@@ -125,6 +125,21 @@ public class AskedBatch implements Peers.Listener {
     return count;
   }
 
+  /** The sum of one word of a row's reports in some epochs. It throws if that overflows. */
+  public long sumOf(int row, int word, long from, long to) {
+    long sum = 0;
+    for (int at = newestOf(row); at != NONE; at = kept.earlier(at)) {
+      if (kept.rows.epoch(at) >= from && kept.rows.epoch(at) <= to) {
+        sum = Math.addExact(sum, kept.rows.report(at).words()[word]);
+      }
+    }
+    return sum;
+  }
+
+  public boolean hasGaps() {
+    return !gaps.isEmpty();
+  }
+
   /** The heap that it takes without its matches, by estimate. */
   public long bytes() {
     return EMPTY_BYTES + (long) ROW_BYTES * obligations.size();

@@ -1,5 +1,6 @@
 package obligo.engine.shapes;
 
+import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -58,6 +59,7 @@ public final class Shapes {
   public final Vocabulary vocabulary;
   public final Outlooks outlooks;
   private final int[] byRule;
+  private final @Nullable Balance[] balances;
   private final int[] code;
   private final Ask[] asks;
 
@@ -71,7 +73,9 @@ public final class Shapes {
     var byLookups = new IdentityHashMap<List<Lookup>, Integer>();
     byRule = new int[plan.rules().size()];
     Arrays.fill(byRule, NONE);
+    balances = new Balance[byRule.length];
     for (RulePlan rule : live) {
+      balances[rule.number()] = Balance.of(rule);
       // Rules with equal formulas share their list, but so do all those that read nothing.
       byRule[rule.number()] =
           rule.lookups().isEmpty()
@@ -86,6 +90,10 @@ public final class Shapes {
   /** {@link #NONE} for a rule that the live path leaves to catch-up. */
   public int of(int rule) {
     return byRule[rule];
+  }
+
+  public @Nullable Balance balanceOf(int rule) {
+    return balances[rule];
   }
 
   public int slots(int shape) {

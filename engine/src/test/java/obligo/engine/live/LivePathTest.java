@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.stream.LongStream;
 import obligo.engine.owner.Awaited;
 import obligo.engine.owner.InstanceRoom;
@@ -22,6 +23,7 @@ import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.planner.Need;
+import obligo.planner.Query;
 import obligo.protocol.Answers;
 import obligo.protocol.Coverage;
 import obligo.protocol.Gap;
@@ -49,6 +51,7 @@ class LivePathTest {
 
     Owner(String... formulas) {
       var text = new StringBuilder("event req(k: int)\nevent ack(k: int)\n");
+      text.append("event pay(cents: decimal(2) >= 0, fee: int)\n");
       for (int i = 0; i < formulas.length; i++) {
         text.append("rule r%d on r: req at a expect %s\n".formatted(i, formulas[i]));
       }
@@ -257,6 +260,76 @@ class LivePathTest {
         assertThat(owner.failures()).isOne();
       }
     }
+  }
+
+  /** A remainder makes a comparison no balance, so the second owner asks the evaluator. */
+  @Test
+  void aBalanceGivesTheEvaluatorsVerdictAfterTheSameAnswer() {
+    List<String> sides =
+        List.of(
+            "sum[0,5](cents of pay at b)",
+            "sum[-2,3](fee of pay at c) * 2 - r.k",
+            "0.5 * sum[0,5](cents of pay at c) + 0.25",
+            "3 - (sum[-3,0](fee of pay(fee > r.k) at b) - 1)",
+            "sum[0,5](fee of pay(before r) at c)",
+            "0 * sum[0,6](fee of pay at b) + 1",
+            "r.k");
+    int met = 0;
+    for (int seed = 0; seed < 600; seed++) {
+      var random = new Random(seed);
+      String formula =
+          sides.get(random.nextInt(sides.size() - 1))
+              + List.of(" < ", " <= ", " > ", " >= ").get(random.nextInt(4))
+              + sides.get(random.nextInt(sides.size()));
+      List<String> story = storyOf(formula, seed);
+
+      assertThat(story)
+          .as("%s, seed %d", formula, seed)
+          .isEqualTo(storyOf(formula + " + 0 * (r.k % 2)", seed));
+      met += story.getLast().equals("0 open, 0 failed") ? 1 : 0;
+    }
+    assertThat(met).isBetween(100, 500);
+  }
+
+  /** What is open and has failed after each of some random answers, of which a few have gaps. */
+  private static List<String> storyOf(String formula, int seed) {
+    var random = new Random(~seed * 7919L);
+    var owner = new Owner(formula);
+    long epoch = random.nextInt(10) == 0 ? 1 : 100;
+    owner.open(epoch, random.nextInt(7) - 2);
+    List<String> story = new ArrayList<>();
+    Map<Integer, Long> through = new HashMap<>(Map.of(B, epoch - 4, C, epoch - 4));
+    for (int failed = 0; ; ) {
+      long open = owner.openAfterJudging();
+      failed += owner.failures();
+      story.add(open + " open, " + failed + " failed");
+      if (open == 0) {
+        return story;
+      }
+      int node = random.nextBoolean() ? B : C;
+      long next = through.merge(node, 1L, Long::sum);
+      if (next >= 0 && owner.listeners.containsKey(node)) {
+        Matches matches = someMatches(Objects.requireNonNull(owner.asked.get(node)), node, next, random);
+        List<Gap> gaps = random.nextInt(40) == 0 ? List.of(new Gap(node, next, next)) : List.of();
+        owner.listenerOf(node).answered(new Answers(matches, gaps, Coverage.of(next)));
+      }
+    }
+  }
+
+  private static Matches someMatches(Obligations asked, int node, long epoch, Random random) {
+    var matches = new Matches();
+    for (int row = 0; row < asked.size(); row++) {
+      var query = (Query.Events) Objects.requireNonNull(asked.questionOf(row).planned());
+      boolean mayMatch = query.filter().isEmpty() || node == B; // Nothing later is before r.
+      if (mayMatch && asked.from(row) <= epoch && epoch <= asked.to(row) && random.nextInt(4) == 0) {
+        boolean isHuge = random.nextInt(12) == 0;
+        long cents = isHuge ? Long.MAX_VALUE : 25L * random.nextInt(8);
+        long fee = isHuge ? Long.MIN_VALUE : random.nextInt(6) - 2;
+        var pay = new Event(2, new long[] {cents, fee}, Event.NO_TEXTS);
+        matches.add(row, node, epoch, 0, query.report(pay));
+      }
+    }
+    return matches;
   }
 
   @Test
