@@ -214,6 +214,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Searches since 0.2.0, and what the fixes cost](searches-since-0-2-0.md)
 - [Reviewing the checks](reviewing-the-checks.md)
 - [Where the new core's time goes at full size](the-new-cores-time-at-full-size.md)
+- [A leaner monitor](a-leaner-monitor.md)
 
 ## How each mechanism works
 

@@ -6,7 +6,9 @@ import obligo.logic.Forecast;
 import obligo.model.Verdict;
 import org.jspecify.annotations.Nullable;
 
-/** Gives the evaluator's forecast of one instance whose {@link Balance} holds, without asking it. */
+/**
+ * Gives the evaluator's forecast of one instance whose {@link Balance} holds, without asking it.
+ */
 final class BalanceJudge implements Balance.Sums {
   private static final Forecast MET = new Forecast(Verdict.MET, Forecast.PROVED);
 

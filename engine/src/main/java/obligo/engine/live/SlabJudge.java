@@ -1,12 +1,11 @@
 package obligo.engine.live;
 
-import obligo.engine.shapes.Balance;
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.ints.IntPriorityQueue;
 import obligo.engine.late.Relocation;
 import obligo.engine.owner.InstanceState;
 import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.SlowLanes;
+import obligo.engine.shapes.Balance;
 import obligo.engine.shapes.Outlook;
 import obligo.engine.shapes.Outlooks;
 import obligo.logic.Facts;
@@ -15,6 +14,7 @@ import obligo.model.Epochs;
 import obligo.model.Prefetch;
 import obligo.model.Verdict;
 import obligo.planner.RulePlan;
+import org.jspecify.annotations.Nullable;
 
 /** Judges the instances that have news: by their outlooks if it can, and else by the evaluator. */
 final class SlabJudge {

@@ -460,9 +460,10 @@ public final class Sessions implements Peers {
 
   @Override
   public boolean hasHandedBack(long epochs) {
-    return !handedBack.isEmpty() && handedBack.stream()
-        .map(each -> each.batch.obligations)
-        .anyMatch(batch -> batch.lastEpoch() - turns.present() >= epochs);
+    return !handedBack.isEmpty()
+        && handedBack.stream()
+            .map(each -> each.batch.obligations)
+            .anyMatch(batch -> batch.lastEpoch() - turns.present() >= epochs);
   }
 
   @Override

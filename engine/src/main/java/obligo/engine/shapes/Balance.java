@@ -17,10 +17,10 @@ import obligo.planner.RulePlan;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A rule that only compares sums, fields of its trigger and numbers, such as {@code sum[0,27](amount
- * of capture(id == h.id) at h.settle) <= h.amount}. With all on one side and in whole numbers, it
- * holds if that <b>balance</b> is not negative. Nearly all instances do, and the evaluator would
- * read dozens of objects to say so. It still judges all the others.
+ * A rule that only compares sums, fields of its trigger and numbers, such as {@code
+ * sum[0,27](amount of capture(id == h.id) at h.settle) <= h.amount}. With all on one side and in
+ * whole numbers, it holds if that <b>balance</b> is not negative. Nearly all instances do, and the
+ * evaluator would read dozens of objects to say so. It still judges all the others.
  *
  * <pre>
  * term | slot, or -1 for the trigger | word of a report or the trigger | first | last | weight |
@@ -56,7 +56,8 @@ public final class Balance {
     int scale = parts.stream().mapToInt(part -> part.weight.scale()).reduce(0, Math::max);
     first = spans.stream().mapToLong(Formula.Span::from).min().orElseThrow();
     last = spans.stream().mapToLong(Formula.Span::to).max().orElseThrow();
-    terms = new long[WIDTH * (int) parts.stream().filter(part -> fieldOf(part.leaf) != null).count()];
+    terms =
+        new long[WIDTH * (int) parts.stream().filter(part -> fieldOf(part.leaf) != null).count()];
     long numerals = isStrict ? -1 : 0;
     int lastDebit = NONE;
     int at = 0;
@@ -75,7 +76,8 @@ public final class Balance {
         Formula.Span span = spans.get(sums++);
         var query = (Query.Events) rule.lookups().get(span.slot()).query();
         terms[at + SLOT] = span.slot();
-        terms[at + WORD] = Objects.requireNonNull(query.reported()).projection().packed(field).slot();
+        terms[at + WORD] =
+            Objects.requireNonNull(query.reported()).projection().packed(field).slot();
         terms[at + FIRST] = span.from();
         terms[at + LAST] = span.to();
         // A test may rule out the last epochs of a window, and then none need wait for them.

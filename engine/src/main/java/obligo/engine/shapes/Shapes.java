@@ -1,6 +1,5 @@
 package obligo.engine.shapes;
 
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import obligo.planner.Plan;
 import obligo.planner.Query;
 import obligo.planner.RulePlan;
 import obligo.protocol.Vocabulary;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A <b>shape</b> is what the rules that differ only in their triggers have in common. There are

@@ -309,7 +309,8 @@ class LivePathTest {
       int node = random.nextBoolean() ? B : C;
       long next = through.merge(node, 1L, Long::sum);
       if (next >= 0 && owner.listeners.containsKey(node)) {
-        Matches matches = someMatches(Objects.requireNonNull(owner.asked.get(node)), node, next, random);
+        Matches matches =
+            someMatches(Objects.requireNonNull(owner.asked.get(node)), node, next, random);
         List<Gap> gaps = random.nextInt(40) == 0 ? List.of(new Gap(node, next, next)) : List.of();
         owner.listenerOf(node).answered(new Answers(matches, gaps, Coverage.of(next)));
       }
@@ -321,7 +322,10 @@ class LivePathTest {
     for (int row = 0; row < asked.size(); row++) {
       var query = (Query.Events) Objects.requireNonNull(asked.questionOf(row).planned());
       boolean mayMatch = query.filter().isEmpty() || node == B; // Nothing later is before r.
-      if (mayMatch && asked.from(row) <= epoch && epoch <= asked.to(row) && random.nextInt(4) == 0) {
+      if (mayMatch
+          && asked.from(row) <= epoch
+          && epoch <= asked.to(row)
+          && random.nextInt(4) == 0) {
         boolean isHuge = random.nextInt(12) == 0;
         long cents = isHuge ? Long.MAX_VALUE : 25L * random.nextInt(8);
         long fee = isHuge ? Long.MIN_VALUE : random.nextInt(6) - 2;

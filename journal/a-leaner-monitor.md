@@ -1,0 +1,73 @@
+# A leaner monitor
+
+## The problem
+
+The aim was half of the monitors' processor time for an event, with the same bytes and verdicts. At full size most of that time is taken by quiet nodes, which run on the quick compiler alone.
+Sums and steps more than tripled it there.
+
+**It is nearly met for sums and steps, and missed for all else.**
+
+| nodes' µs an event, and bytes that the cluster allocates | quick compiler: before | after | both compilers: before | after |
+| --- | --- | --- | --- | --- |
+| `meridian-money` | 32.3, 9,025 | **17.0, 3,112** | 12.3, 8,071 | 9.5, 2,572 |
+| `meridian` | 8.6, 1,638 | 7.9, 1,547 | 3.8, 1,165 | 3.9, 1,118 |
+| `orders` | 14.4, 2,362 | 13.0, 2,321 | 9.5, 2,074 | 9.3, 2,033 |
+| `ads` | 17.4, 3,861 | 16.5, 3,731 | 12.5, 3,501 | 11.5, 3,375 |
+
+**Method.** Single runs of a `LoadRun` on one thread, with 12 nodes, 5,000 rules and 3,000 to 6,000 events a second at each, for 9 to 18 seconds of events. Each node had a `PlanCache` of its own, as a process has.
+The times are the thread's own. Before is `5e2e19f4`, and after is that with these changes alone. In every pair the bytes on the wire, a digest of all verdicts with their reasons, and their mean delay were equal.
+
+The machine was overloaded, and equal runs on two cores differed by 30%. **So both runs of a pair shared one core at the same time**, and then runs that should be equal differed by about 1%. That inflates both, so only ratios count.
+With both compilers these runs are too short for the compiler to finish, and differences under 8% mean nothing there.
+
+## Each change by itself
+
+All on the quick compiler.
+
+| change | where | gain |
+| --- | --- | --- |
+| The evaluator finds an aggregate by identity, and has no streams or capturing lambdas on the way to a sum | `meridian-money` | 19%; 9,110 bytes to 6,286 |
+| A forecast of met is kept until the next match or gap, so the deadline needs no evaluation | the same | about 5%; to 5,706 bytes |
+| Steps know their binders, and copy their table only when they add to it | the same | not measured apart; the jobs went from 11.6% of the time to 11.0% |
+| **A `Balance`:** a linear comparison of sums is a row of whole numbers | the same | 15%, and 16% with both compilers; 5,539 bytes to 3,301 |
+| The coders count bits by table, comparison and multiplication, and move four plain bytes | `orders`, `ads` | 4% and 4.5%; nothing with both compilers |
+| An idle step makes no streams in the durable path; a met instance looks at the doubts once less; due epochs are hashed and then sorted | all four | 2% to 3.5%, measured together with the last two failures below |
+
+A balance only ever says "met", and only where the evaluator would say the same with the same due epoch. A negative one, a gap or an overflow goes to the evaluator. `LivePathTest` compares the two after every answer.
+
+**What the quick compiler makes dear** was not what we expected. A lambda that captures is made by a call into the JVM. A record's `equals` goes through method handles, and on a formula it walks the whole tree.
+It has no instruction for leading zeros, trailing zeros, a count of bits, a swap of bytes or the high half of a product.
+
+## What failed
+
+- **Remembering the hashes of texts' stems and of series** in `KeyDigest`: 0.7% on `orders` and 2.5% on `ads`, and a loss of 1% to 3% with both compilers. Most keys there mix a unique id with other fields, so their series do not repeat.
+- **More inlining** (`C1InlineStackLimit=40`, `C1MaxInlineSize` of 70 or 100, `C1MaxTrivialSize=12`): 2% to 5%. The first option alone gave nothing. We had expected the most from this.
+- **The serial collector** in place of G1, for its cheaper barriers: nothing.
+- **One table of recent texts for all batches**, in place of one for each: nothing.
+- **Sizing an answer's matches by the last answer:** nothing, not even in bytes. Most are in a batch's first answer.
+- **Skipping a sum's first evaluation** was only reckoned. A rule that its trigger alone breaks would be a whole window late.
+
+## The roofline, and what is left
+
+The prototype of arrays takes 2.5 µs on `orders`, and [the floor](the-new-cores-time-at-full-size.md) is near 2. Outside sums no method has over 3.2% of the samples, and most of the top ones are first reads.
+
+| part of the nodes' time before these changes, on the quick compiler | `orders`, 60 nodes | `meridian`, 200 nodes |
+| --- | --- | --- |
+| the settler, with writing its answers | 24% | 18% |
+| reading messages | 21% | 13% |
+| judging | 14% | 21% |
+| opening instances, and triggers | 15% | 19% |
+| writing obligations | 11% | 6% |
+| records for the log | 8% | 13% |
+| the durable path, with nothing stored | 3% | 4% |
+
+**We did not carry an epoch in reused columns.** Rows are in columns already, and what is allocated is mostly those columns: matches 20%, segments 15%, obligations 10% and slabs 7% on `orders`. They live for seconds, and some cross threads.
+Copying and clearing arrays is about 1% of the samples, so we reckon that a pool would save the collector's time, which these runs leave out, and little of a monitor's. That was not tried.
+
+These seem the largest things left:
+
+- **The second compiler** takes a third to a half off. A quiet node could turn to it once its machine is calm, but a running JVM has no option for that.
+- **Indexes.** `orders` files an event under up to eight keys, since rules with long windows keep theirs. Filing and joining are 12% to 17%.
+- **Steps** still run as jobs, and are 13% of `meridian-money`.
+
+The simulator's prices are as they were, since sixteen test classes take their timing from them.
