@@ -29,8 +29,7 @@ hears. Having heard from its partition is not enough, since that may lag. Only a
 undo a version, so the note also names that history.
 
 A rule that looks back to before `events` gained an entry would take passed-over records for absent events, so it is refused. That time
-is counted from the version's start. A node that hears of the version later than that has passed them over for longer, and only the
-warning of `apply` says so.
+was first counted from the version's start, which [gave false verdicts](attacking-changes-and-mappings.md). Now the node says when it went over.
 
 ## Added nodes
 

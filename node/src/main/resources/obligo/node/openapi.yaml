@@ -1366,6 +1366,7 @@ components:
               until_ms: {type: integer, format: int64}
         assumes: {type: array, items: {enum: [LATENESS, ANY_WRITERS, FORGETTING, KAFKA, PAUSES, IDLE_CUT, ARRIVAL]}, description: The assumptions that its seals rest on. Exact writers need none.}
         settings_version: {type: integer, description: The version of the rules that gave it its settings.}
+        widened_from: {type: object, additionalProperties: {type: integer, format: int64}, description: "By the id of a version that made events of records which it had passed over, the first epoch that it read by that version alone."}
         has_old_ids: {type: boolean, description: "Whether it still knows ids from before format level 8. Until those expire, no field can be declared."}
         last_passed_over: {type: object, additionalProperties: {type: integer, format: int64}, description: "By the hash of an undeclared type, the last epoch in which it was passed over."}
         known_types:

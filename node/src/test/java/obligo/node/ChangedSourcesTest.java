@@ -74,8 +74,32 @@ class ChangedSourcesTest {
           .isEqualTo(200);
       assertThat(apply(cluster, 2, rule.formatted("once[0,1m]", "a"), both).body())
           .contains("had no entry for it");
-      assertThat(apply(cluster, 2, rule.formatted("eventually[0,1m]", "a"), both).statusCode())
-          .isEqualTo(200);
+      Await.until(
+          "a rule that looks ahead is taken",
+          () ->
+              apply(cluster, 2, rule.formatted("eventually[0,1m]", "a"), both).statusCode() == 200);
+    }
+  }
+
+  @Test
+  void aRuleWaitsForTheNodeThatHasNotHeardOfItsEventsEntry() throws IOException {
+    String mapped = SOURCE.replace("'/ts'", "'/ts', 'events': [{'type': 'ask'}%s]");
+    String both = mapped.formatted(", {'type': 'reply'}");
+    String reading = LocalServers.RULES + "rule r on q: ask at b expect reply at a";
+    String triggered = LocalServers.RULES + "rule r on q: reply at a expect ask at b";
+    List<String> nodes = List.of("a", "b", "c");
+    try (var cluster = LocalServers.withSources(folder, mapped.formatted("")).startAll()) {
+      for (String rules : List.of(reading, triggered)) {
+        assertThat(apply(cluster, 1, rules, both).body()).contains("Apply the source first");
+      }
+      cluster.stopAtOnce(nodes);
+      assertThat(apply(cluster, 1, LocalServers.RULES, both).statusCode()).isEqualTo(200);
+      assertThat(apply(cluster, 2, reading, both).body())
+          .contains("not said that it has gone over");
+
+      nodes.forEach(cluster::start);
+      Await.until("a has gone over", () -> isAt(cluster, 2));
+      Await.until("the rule is taken", () -> apply(cluster, 2, reading, both).statusCode() == 200);
     }
   }
 
@@ -108,7 +132,8 @@ class ChangedSourcesTest {
               out.writeStringProperty("name", "rules.obl").writeStringProperty("text", rules);
               out.writeEndObject().writeEndArray().writeEndObject();
             });
-    return post(cluster, "/v1/rules", body);
+    return cluster.send(
+        cluster.request("log-0", "/v1/rules", cluster.token).POST(BodyPublishers.ofString(body)));
   }
 
   private static HttpResponse<String> ask(LocalServers cluster, String timeMember, int id) {

@@ -3,6 +3,8 @@ package obligo.sources;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonPointer;
 
@@ -69,6 +71,14 @@ public record EventMapping(
         default -> text.equals(wanted);
       };
     }
+  }
+
+  /** Whether both give events of one type, from the same records and elements. */
+  boolean selectsAs(EventMapping other) {
+    return type.equals(other.type)
+        && Objects.equals(topic, other.topic)
+        && Set.copyOf(when).equals(Set.copyOf(other.when))
+        && Objects.equals(each, other.each);
   }
 
   /** Where a field is, given the source's "fields". */

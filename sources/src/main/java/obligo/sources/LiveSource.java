@@ -1,5 +1,6 @@
 package obligo.sources;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongPredicate;
@@ -369,6 +370,11 @@ public final class LiveSource {
       state.noteLoss(isOfATopic() ? readUntilMs : Math.max(readUntilMs, nowMs));
     }
     state.settings.put("", note);
+  }
+
+  /** It goes by these {@link Widenings}, which its next entry says. */
+  public void noteWidenings(Collection<Long> versionIds) {
+    state.widenings.note(versionIds, batcher.firstEmptyEpoch());
   }
 
   /** The epochs before this one were judged from a journal that is lost. */

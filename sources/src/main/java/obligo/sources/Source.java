@@ -76,6 +76,16 @@ public record Source(
       return !events.isEmpty();
     }
 
+    /** Whether it may make an event of a type from a record that the other passes over. */
+    boolean mayFindMoreThan(Shape other, String event) {
+      if (!isMapped()) {
+        return other.isMapped() || !type.equals(other.type);
+      }
+      return events.stream()
+          .filter(entry -> entry.type().equals(event))
+          .anyMatch(entry -> other.events.stream().noneMatch(entry::selectsAs));
+    }
+
     /** The pointers to what every record with an event must have. */
     List<JsonPointer> partPointers() {
       return Stream.of(

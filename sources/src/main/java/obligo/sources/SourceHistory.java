@@ -11,6 +11,7 @@ import obligo.language.ChangedSources;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.language.WorkloadFolder;
+import obligo.model.EventType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,23 +115,20 @@ public final class SourceHistory {
                             ? version.id()
                             : old.map(SourceSettings::lastGapId).orElse(0L),
                         old.map(SourceSettings::addedAtMs).orElse(version.details().madeAtMs()),
-                        old.map(it -> mappedFrom(it, given.source(), version.start()))
-                            .orElse(Map.of())));
+                        old.map(it -> widenedBy(it, given.source(), version)).orElse(Map.of())));
               }
             });
   }
 
-  private static Map<String, Long> mappedFrom(SourceSettings old, Source next, long start) {
-    Map<String, Long> epochs = new HashMap<>(old.mappedFrom());
-    List<String> had = old.source().shape().events().stream().map(EventMapping::type).toList();
-    // With no entries, a source takes every declared type.
-    if (!had.isEmpty()) {
-      next.shape().events().stream()
-          .map(EventMapping::type)
-          .filter(type -> !had.contains(type))
-          .forEach(type -> epochs.put(type, start));
+  private static Map<String, Long> widenedBy(
+      SourceSettings old, Source next, Rulebook.Version version) {
+    Map<String, Long> versionIds = new HashMap<>(old.widenedBy());
+    for (EventType type : version.ruleSet().schema().types()) {
+      if (next.shape().mayFindMoreThan(old.source().shape(), type.name())) {
+        versionIds.put(type.name(), version.id());
+      }
     }
-    return Map.copyOf(epochs);
+    return Map.copyOf(versionIds);
   }
 
   /** What the cluster's own file says. */

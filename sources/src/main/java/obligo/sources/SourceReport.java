@@ -59,6 +59,7 @@ final class SourceReport {
         state.batcher.passedOverTypes().lastEpochs(),
         state.batcher.hasOldIds(),
         state.notedSettings().version(),
+        state.widenings.epochsByVersionId(),
         Assumption.of(state.source));
   }
 

@@ -13,8 +13,8 @@ import obligo.formats.Json;
  * @param versionId tells that version from one of the same number which has been undone
  * @param lastGapId the id of the last version whose change left a gap here, or 0
  * @param addedAtMs when the node was added, or 0 if the cluster began with it
- * @param mappedFrom for each type that its {@code events} have gained, the start of that version,
- *     as monitors count. Until then it passed over what would have given such events
+ * @param widenedBy for a type, the id of the last version that made such events of records which it
+ *     had passed over
  */
 public record SourceSettings(
     Source source,
@@ -23,7 +23,7 @@ public record SourceSettings(
     long versionId,
     long lastGapId,
     long addedAtMs,
-    Map<String, Long> mappedFrom) {
+    Map<String, Long> widenedBy) {
   /**
    * What a node's journal says of the settings that it was last written by. So a leader that has
    * not heard of them waits, and the first that has leaves the gap.

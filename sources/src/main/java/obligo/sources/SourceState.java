@@ -23,7 +23,7 @@ import obligo.formats.ByteWriter;
  * item     = see {@link SavedMap}, of {@link ExactWriters}, {@link Doubts} or locked-out writers.
  *            From version 10 also of {@link Holes}, the {@link TokenWatch} or the {@link WritersClock},
  *            and from version 11 of the {@link ForgottenTime}, the {@link SourceSettings.Note},
- *            {@link RecordCounts.Bad} or a {@link Sighting}
+ *            {@link RecordCounts.Bad}, a {@link Sighting} or the {@link Widenings}
  * lost     = from until                      no such time is as small as a tag
  * </pre>
  */
@@ -63,6 +63,7 @@ final class SourceState {
           SourceSettings.Note.TAG, SourceSettings.Note::write, SourceSettings.Note::read);
 
   final SavedMap<Sighting> sighting = new SavedMap<>(Sighting.TAG, Sighting::write, Sighting::read);
+  final Widenings widenings = new Widenings();
   final TokenWatch tokens = new TokenWatch();
   final ForgottenTime forgotten = new ForgottenTime();
 
@@ -106,6 +107,7 @@ final class SourceState {
             tokens.byWriter,
             writersClock.anchors,
             forgotten.saved,
+            widenings.saved,
             settings,
             sighting,
             bad);

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasOldIds whether it still knows ids from before format level 8, which could not tell two
  *     records apart by a field that was declared now
  * @param settingsVersion the version of the rules that gave it its settings
+ * @param widenedFrom see {@link Widenings}
  * @param assumes what its seals rest on
  */
 public record SourceStatus(
@@ -44,6 +45,7 @@ public record SourceStatus(
     Map<Integer, Long> lastPassedOver,
     boolean hasOldIds,
     int settingsVersion,
+    Map<Long, Long> widenedFrom,
     List<Assumption> assumes) {
   /** The last epoch that lacks an event of this type because that was not declared, or -1. */
   public long lastEpochWithout(String type) {
@@ -69,6 +71,7 @@ public record SourceStatus(
         lastPassedOver,
         hasOldIds,
         settingsVersion,
+        widenedFrom,
         assumes);
   }
 }

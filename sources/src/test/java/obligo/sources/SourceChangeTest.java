@@ -105,6 +105,30 @@ class SourceChangeTest {
         .containsExactly(new SourceChange("c", List.of("events"), true));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'type': '/k'                  | 'type': '/kind'                                  | true
+          'type': '/k'                  | 'events': [{'type': 'sale'}]                     | true
+          'events': [{'type': 'sale'}]  | 'type': '/k'                                     | true
+          'events': [{'type': 'sale'}]  | 'events': [{'type': 'sale', 'each': '/all'}]     | true
+          'events': [{'type': 'sale'}]  | 'events': [{'type': 'sale', 'when': {'/k': 1}}]  | true
+          'events': [{'type': 'sale'}]  | 'events': [{'type': 'sale', 'fields': {'n': '/m'}}] | false
+          'type': '/k'                  | 'type': '/k', 'fields': '/f'                     | false
+          """)
+  void aChangeThatMayMakeEventsOfOtherRecordsIsKept(String before, String after, boolean widens)
+      throws IOException {
+    String source = "{'sources': [{'from': 'http', 'at': 'a', 'time': 'arrival', %s}]}";
+    begin(source.formatted(before));
+
+    assertThat(apply(source.formatted(after), NODES, "c")).hasSize(1);
+    assertThat(history.at(0).orElseThrow().widenedBy())
+        .isEqualTo(widens ? Map.of("sale", history.rulebook().id()) : Map.of());
+  }
+
   @Test
   void aNewNodeGetsTheSourceOfItsGroupAndAnOldOneKeepsItsBatches() {
     assertThat(apply(FIRST, List.of("a", "b", "c", "d", "e"), "c", "d", "e"))

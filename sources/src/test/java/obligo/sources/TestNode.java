@@ -73,6 +73,10 @@ final class TestNode {
         () -> roomBytes);
   }
 
+  SourceContext context() {
+    return context;
+  }
+
   static String record(String type, long n, long timeMs) {
     return "{'type': '%s', 'n': %d, 'ts': %d}\n".formatted(type, n, Shop.NOON_MS + timeMs);
   }

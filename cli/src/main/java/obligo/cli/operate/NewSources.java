@@ -29,7 +29,7 @@ import obligo.sources.Topic;
 
 /** What {@code rules apply} does for a change of the sources, besides having it logged. */
 record NewSources(WorkloadFolder workload, Optional<DataFolder> folder, Operator operator) {
-  private static final Duration TIME_TO_GO_OVER = Duration.ofSeconds(30);
+  private static final Duration BETWEEN_REMINDERS = Duration.ofSeconds(30);
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(200);
 
   static String lineOf(SourceChange change) {
@@ -108,11 +108,33 @@ record NewSources(WorkloadFolder workload, Optional<DataFolder> folder, Operator
     }
   }
 
-  /** Waits until the nodes go by that version, so that their writers can rely on it. */
-  void awaitInForce(List<SourceChange> changes, int version) throws InterruptedException {
-    List<String> behind = new ArrayList<>(changes.stream().map(SourceChange::node).toList());
-    long beganNanos = System.nanoTime();
-    while (!behind.isEmpty() && System.nanoTime() - beganNanos < TIME_TO_GO_OVER.toNanos()) {
+  /** Goes on with the wait of an {@code apply} that was interrupted. */
+  void awaitTheLastChange() throws IOException, InterruptedException {
+    if (folder.isEmpty() || workload.sourcesJson().isEmpty()) {
+      return;
+    }
+    Deployment deployment = folder.get().deployment();
+    var own = WorkloadFolder.loadStored(Path.of(deployment.rules()));
+    Rulebook.Version last = AppliedRules.sourcesOf(deployment, own).rulebook().versions().getLast();
+    awaitInForce(
+        last.details().sources().nodes().stream().map(deployment.names()::name).toList(),
+        last.number());
+  }
+
+  /**
+   * Waits until the nodes go by that version, however long that takes. Their writers then rely on
+   * it, and the old settings might pass their new records over.
+   */
+  void awaitInForce(List<String> nodes, int version) throws InterruptedException {
+    List<String> behind = new ArrayList<>(nodes);
+    long toldNanos = System.nanoTime();
+    while (!behind.isEmpty()) {
+      if (System.nanoTime() - toldNanos > BETWEEN_REMINDERS.toNanos()) {
+        toldNanos = System.nanoTime();
+        System.err.printf(
+            "waiting for these nodes, which go by their old sources until they have a leader that hears of version %d: %s%n",
+            version, String.join(", ", behind));
+      }
       Thread.sleep(BETWEEN_LOOKS);
       for (ClusterStatus.Node node :
           ReportJson.read(operator.get("/v1/status"), ClusterStatus.class).nodes()) {
@@ -121,11 +143,6 @@ record NewSources(WorkloadFolder workload, Optional<DataFolder> folder, Operator
           behind.remove(node.name());
         }
       }
-    }
-    if (!behind.isEmpty()) {
-      System.err.printf(
-          "these nodes may still go by their old sources, until they have a leader that hears of version %d: %s%n",
-          version, String.join(", ", behind));
     }
   }
 }

@@ -23,6 +23,7 @@ import obligo.node.report.LateStart;
 import obligo.node.report.ReportJson;
 import obligo.node.report.RuleChange;
 import obligo.node.report.RuleVersions;
+import obligo.sources.SourceChange;
 import obligo.sources.Sources;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -160,6 +161,7 @@ public final class RulesCommand implements Subcommand {
         cluster.folder().filter(_ -> !dryRun).ifPresent(own -> own.saveRuleHistory(operator));
         if (!dryRun) {
           sources.saveInTheFolder();
+          sources.awaitTheLastChange();
         }
         return 0;
       }
@@ -194,7 +196,8 @@ public final class RulesCommand implements Subcommand {
       System.out.printf("version %d starts at epoch %d%n", made.version(), made.start());
       made.lateRules().forEach(late -> System.out.println(lineOf(late)));
       sources.saveInTheFolder();
-      sources.awaitInForce(made.sources(), made.version());
+      sources.awaitInForce(
+          made.sources().stream().map(SourceChange::node).toList(), made.version());
       return 0;
     }
 

@@ -109,6 +109,7 @@ class StallsTest {
             Map.of(),
             false,
             1,
+            Map.of(),
             List.of());
     var node =
         new Overview.Node(

@@ -102,6 +102,7 @@ class StatusTextTest {
             Map.of(),
             false,
             1,
+            Map.of(),
             List.of(assumes));
     return new Node(name, name, null, false, false, 0L, 0L, 0L, 0, Map.of(), false, source);
   }

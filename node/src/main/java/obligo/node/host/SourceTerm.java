@@ -2,6 +2,7 @@ package obligo.node.host;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -65,6 +66,11 @@ final class SourceTerm {
     /** What the journal is to say of the settings that the source goes by. */
     default SourceSettings.Note settings() {
       return SourceSettings.Note.FIRST;
+    }
+
+    /** The ids of the versions that {@linkplain SourceSettings#widenedBy widened} those. */
+    default Collection<Long> widenings() {
+      return List.of();
     }
 
     /** Whether the journal's settings are later than those, and may not have been undone. */
@@ -178,6 +184,7 @@ final class SourceTerm {
     }
     if (!source.notedSettings().equals(monitor.settings())) {
       source.noteSettings(monitor.settings(), nowMs);
+      source.noteWidenings(monitor.widenings());
       savePost(source.notePosition(nowMs));
       awaitAllSaved();
     }

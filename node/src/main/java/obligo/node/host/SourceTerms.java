@@ -1,6 +1,7 @@
 package obligo.node.host;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -142,6 +143,11 @@ record SourceTerms(
     @Override
     public SourceSettings.Note settings() {
       return own.noteIn(history());
+    }
+
+    @Override
+    public Collection<Long> widenings() {
+      return own.widenedBy().values();
     }
 
     /** Its own partition may lag, so only another history shows that a version is undone. */

@@ -247,7 +247,7 @@ final class Rulebooks {
       LongSupplier earliest = () -> earliestStart(token);
       var events = new AddedEvents(host.cluster(), earliest, () -> status.glance(token));
       events.requireSavedSinceRead(base.ruleSet(), amendment);
-      new MappedEvents(host.cluster(), sources, earliest)
+      new MappedEvents(host.cluster(), sources, earliest, () -> status.glance(token))
           .requireSavedSinceRead(amendment.with(details));
       if (!difference.states().isEmpty() && !sources.sources().isEmpty()) {
         events.requireSavedForStates(base.ruleSet(), amendment);

@@ -68,6 +68,7 @@ class LookTest {
             Map.of(),
             false,
             1,
+            Map.of(),
             List.of());
     var lead =
         new ProcessReport.Lead(
