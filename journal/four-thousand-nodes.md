@@ -22,7 +22,7 @@ In a loaded cluster of six nodes with 2,000 events a second each, a node's proce
 
 ### Relays for the control log
 
-With over 200 nodes, a node's process calls a process of its own partition, or of the next if those are away. That relay passes the call on. It answers a routine look itself, if its own witness has lately saved the position that is shown. The control log's callers are then the log's processes alone.
+With over 200 nodes, a node's process calls a process of its own partition, or of the next if those are away. That relay passes the call on. It is left if it does not answer, or reaches no seat for ten looks. It answers a routine look itself, if its own witness has lately saved the position that is shown. The control log's callers are then the log's processes alone.
 
 Every process must still be able to halt a control log that has gone back. So a position that the relay has not seen is always passed on, and so is the first look after a start. A relay hands out only its own positions, which it goes on showing. News takes up to a second longer.
 

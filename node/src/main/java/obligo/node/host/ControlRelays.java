@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.control.ControlPosition;
 import obligo.formats.ByteReader;
@@ -35,6 +37,9 @@ final class ControlRelays {
   /** Up to so many nodes, every process calls the control log itself. */
   static final int MOST_NODES_WITHOUT = 200;
 
+  /** A relay is left once it has passed on so many failures in a row: ten looks at all seats. */
+  static final int MOST_IN_VAIN = 30;
+
   private static final int TAG = CallKind.CONTROL_RELAY.tag();
   private static final int PATIENCE_MS = 2_000;
   private static final int FORGET_MS = 30_000;
@@ -48,6 +53,8 @@ final class ControlRelays {
 
   /** By seat of the control log: how many relays have failed to reach it. */
   private final AtomicIntegerArray failures;
+
+  private final AtomicInteger inVain = new AtomicInteger();
 
   ControlRelays(String self, Layout layout, Seats seats, Transport transport) {
     this.self = self;
@@ -117,7 +124,7 @@ final class ControlRelays {
             .whenComplete(
                 (_, failure) ->
                     failures.compareAndSet(place, failed, failure == null ? failed : failed + 1));
-    return reply.thenCompose(ControlRelays::unwrap);
+    return reply.thenCompose(this::unwrap);
   }
 
   private record Call(
@@ -206,10 +213,16 @@ final class ControlRelays {
     return out.toByteArray();
   }
 
-  private static CompletableFuture<byte[]> unwrap(byte[] reply) {
+  private CompletableFuture<byte[]> unwrap(byte[] reply) {
     byte[] body = Arrays.copyOfRange(reply, 1, reply.length);
-    return new ByteReader(reply).readBool()
-        ? CompletableFuture.completedFuture(body)
-        : CompletableFuture.failedFuture(new IOException(new String(body, StandardCharsets.UTF_8)));
+    if (new ByteReader(reply).readBool()) {
+      inVain.set(0);
+      return CompletableFuture.completedFuture(body);
+    }
+    if (inVain.incrementAndGet() % MOST_IN_VAIN == 0) {
+      // It may be the relay alone that is cut off from the control log.
+      IntStream.range(0, failures.length()).forEach(failures::incrementAndGet);
+    }
+    return CompletableFuture.failedFuture(new IOException(new String(body, StandardCharsets.UTF_8)));
   }
 }

@@ -43,6 +43,7 @@ class ControlRelaysTest {
     final Map<String, ControlRelays> processes = new HashMap<>();
     final Map<String, Set<String>> callers = new HashMap<>();
     final Set<String> down = new HashSet<>();
+    final Set<String> cutOff = new HashSet<>();
     final List<String> served = new ArrayList<>();
     final RecentSightings recent = new RecentSightings(() -> this.nowMs);
     Sighting answer = SOUND;
@@ -75,7 +76,7 @@ class ControlRelaysTest {
 
     CompletableFuture<byte[]> carry(String from, String to, byte[] request) {
       callers.computeIfAbsent(to, _ -> new HashSet<>()).add(from);
-      if (down.contains(to)) {
+      if (down.contains(to) || cutOff.contains(from)) {
         return failedFuture(new IOException("down"));
       }
       return CallKind.of(request) == CallKind.CONTROL_RELAY
@@ -160,6 +161,16 @@ class ControlRelaysTest {
         .forEach(_ -> assertThat(network.look("n7", OTHER)).isCompletedExceptionally());
 
     assertThat(network.callers.values()).filteredOn(it -> it.contains("n7")).hasSize(1);
+  }
+
+  @Test
+  void aRelayThatAnswersButReachesNoSeatIsLeft() {
+    var network = new Network(400);
+    network.cutOff.add(network.seats.ofStandIn(207).getLast());
+    IntStream.range(0, ControlRelays.MOST_IN_VAIN)
+        .forEach(_ -> assertThat(network.look("n207", OTHER)).isCompletedExceptionally());
+
+    assertThat(network.look("n207", OTHER)).isCompletedWithValue(SOUND);
   }
 
   @Test
