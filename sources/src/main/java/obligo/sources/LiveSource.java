@@ -336,6 +336,12 @@ public final class LiveSource {
     }
   }
 
+  /** An operator has said that its journal lacks what it may have saved until that time. */
+  public void notePutBack(long lostUntilMs) {
+    state.noteLoss(lostUntilMs);
+    state.forgotten.extendTo(lostUntilMs);
+  }
+
   /** Events up to now may be lost, so their epochs end as gaps. Writers do not send them again. */
   public void noteLoss(long nowMs) {
     state.noteLoss(nowMs);

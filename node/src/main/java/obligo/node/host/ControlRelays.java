@@ -223,6 +223,7 @@ final class ControlRelays {
       // It may be the relay alone that is cut off from the control log.
       IntStream.range(0, failures.length()).forEach(failures::incrementAndGet);
     }
-    return CompletableFuture.failedFuture(new IOException(new String(body, StandardCharsets.UTF_8)));
+    return CompletableFuture.failedFuture(
+        new IOException(new String(body, StandardCharsets.UTF_8)));
   }
 }

@@ -147,7 +147,7 @@ final class SourceTerm {
     if (awaitsItsSettings) {
       return;
     }
-    source.noteLoss(monitor.lostUntilMs());
+    source.notePutBack(monitor.lostUntilMs());
     savedMs = source.lastServedMs();
     if (monitor.hasPast()) {
       source.noteUnknownPast(nowMs);

@@ -90,6 +90,9 @@ final class SimulatedCluster {
   /** Later leaders' two peers, if those share a site. */
   List<String> pair = List.of();
 
+  /** The {@code lost_until} in later leaders' own files. */
+  long lostUntilMs;
+
   private final IOException noAnswer = new IOException("no answer");
   private final VirtualTime time;
   private final RecordJson json;
@@ -528,7 +531,12 @@ final class SimulatedCluster {
     }
   }
 
-  private static final class HealthyMonitor implements SourceTerm.Reader {
+  private final class HealthyMonitor implements SourceTerm.Reader {
+    @Override
+    public long lostUntilMs() {
+      return lostUntilMs;
+    }
+
     @Override
     public Optional<String> whyNotReady() {
       return Optional.empty();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.SplittableRandom;
 import obligo.model.Batch;
+import obligo.model.DelayedEvent;
 import obligo.node.host.SimulatedCluster.Request;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +42,26 @@ class SourceTermTest {
     assertThat(cluster.journal.batches)
         .filteredOn(it -> it.end() == Batch.End.GAP && it.through() > cluster.epochAt(20_000))
         .matches(gaps -> gaps.isEmpty() == isInTurn);
+  }
+
+  @Test
+  void aLateEventFromBeforeTheLostUntilOfAMachinesOwnFileMayBeARepeat() {
+    var cluster = new SimulatedCluster(time, TIMED + ", 'writers': ['w']");
+    time.runFor(20_000);
+    cluster.lostUntilMs = VirtualTime.START_MS + time.nowMs();
+    cluster.killAll(100);
+    time.runFor(20_000);
+    sayIdle(cluster);
+    time.runFor(5_000);
+    String late = SimulatedWriter.line("sale", 1, 10_000) + SimulatedWriter.line("sale", 2, 30_000);
+    cluster.send(0, new Request("w", late, 0, 0, false, ""), _ -> {});
+    time.runFor(5_000);
+    sayIdle(cluster);
+    time.runFor(5_000);
+
+    assertThat(cluster.journal.batches.stream().flatMap(it -> it.delayed().stream()))
+        .map(DelayedEvent::mayRepeat)
+        .containsExactly(true, false);
   }
 
   @Test
