@@ -68,3 +68,7 @@ A node now logs why it takes producers to have dropped records, and the test pri
 The test kills the connector, then the broker, and then pauses the connector. It does so twice, in 46 s and in 43 s. The start drops out if the new connector gets one answer before the broker dies, for which it has 10 s and 4 s. The end drops out if it gets one in the 17 s after the broker is started. Only cores on which both take longer come near the 50 s. With two runs on four cores the broker took 7 s to 11 s.
 
 **Leader epochs would not be enough.** A message of the old leader's epoch shows that it was taken at some time after it was made, but not when. A broker that hangs for 70 s may wake, take the first 35 s of a backlog, and only then lose its leadership. A reader that starts at 35 s sees the same messages and epochs as if the broker had worked until then. It would also have to show that the old leader's process had ended, as by a refused connection, and that no producer writes with `acks=1` while others are refused. That is not built.
+
+**It has been seen.** With all these fixes, two runs shared four cores with other tests and a build, on a machine with up to six busy threads for each core. One left no gap while its faults lasted. In the other the broker was not seen within its 17 s, and one node left a gap for an outage of 50.2 s, of which the first 14 s came before the broker's death. Neither run got as far as its verdicts: both gave up at the same moment, when `status` had no answer for 15 s.
+
+One more run, which shared its four cores only with other tests, passed. Its longest outage was taken for 35 s.
