@@ -65,3 +65,7 @@ Each is one run, on other machines, and the second's shares include a minute in 
 
 The unseen workload, a minute's absence, a surge, a rolling restart and an overload have not been run on these machines since. In the simulator, that workload with 120 nodes and hubs 2.5 times overloaded had a cliff at second 51 at `c2210e92`, with 46,000 verdicts still owed at the end.
 At `c534ec33` its bytes stayed level, its worst delay was 43 s, and every verdict was right.
+
+## The fourth question
+
+Hubs now have [lanes](lanes-of-a-hub.md), and the simulator says that seed 90117 of `random` then keeps up. It flatters the joining thread, and does not have a process's one thread for links. **Does it keep up on the same 40 machines?**
