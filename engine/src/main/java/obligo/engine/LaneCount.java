@@ -34,7 +34,7 @@ final class LaneCount {
   /** A load must fit fewer lanes twice over for so many periods, which is five minutes. */
   private static final int PERIODS_FOR_FEWER = 600;
 
-  private static final int CORES_A_LANE = 2;
+  private static final int CORES_A_LANE = 3;
 
   private final Layout layout;
   private final int self;
@@ -109,7 +109,10 @@ final class LaneCount {
   private void weigh(long rowsASecond, boolean areLanesAsked) {
     int lanes = Math.max(0, needed);
     int more = Math.max(1, 2 * lanes);
-    boolean mayGrow = more <= Math.min(Layout.MOST_LANES, host.cores() / CORES_A_LANE);
+    boolean mayGrow =
+        lanes == 0
+            ? host.cores() > 1
+            : host.hasRoom() && more <= Math.min(Layout.MOST_LANES, host.cores() / CORES_A_LANE);
     boolean mayShrink = needed == UNKNOWN ? areLanesAsked : needed > 0;
     long calm = needed == UNKNOWN ? roomOf(0) : roomOf(lanes / 2) / 2;
     calmPeriods = mayShrink && rowsASecond < calm ? calmPeriods + 1 : 0;

@@ -29,6 +29,11 @@ public interface LaneHost {
   /** How many threads this machine can run at once. */
   int cores();
 
+  /** Whether its threads have lately got a core when they wanted one. */
+  default boolean hasRoom() {
+    return true;
+  }
+
   /** How many {@linkplain obligo.engine.hub.Router#rowsSearched rows} one lane should take. */
   default long rowsASecond() {
     return USUAL_ROWS_A_SECOND;

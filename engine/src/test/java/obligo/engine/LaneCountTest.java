@@ -24,6 +24,7 @@ class LaneCountTest {
           new Machine(),
           (peer, notice) -> told.put(peer, ((Notice.Lanes) notice).count()));
   private int cores = 16;
+  private boolean hasRoom = true;
   private int set = LaneHost.AS_NEEDED;
   private boolean areLanesAsked;
   private long nowMs;
@@ -67,9 +68,20 @@ class LaneCountTest {
 
   @Test
   void aHubTakesNoMoreThanItsMachineHasCoresFor() {
-    cores = 5;
+    cores = 8;
     run(100, 30);
 
+    assertThat(told).containsEntry(NODE, 2);
+  }
+
+  @Test
+  void aFullMachineTakesOnlyTheFirstLaneSinceMoreWouldCostEveryNode() {
+    hasRoom = false;
+    run(100, 30);
+    assertThat(told).containsEntry(NODE, 1);
+
+    hasRoom = true;
+    run(10, 30);
     assertThat(told).containsEntry(NODE, 2);
   }
 
@@ -155,6 +167,11 @@ class LaneCountTest {
     @Override
     public int cores() {
       return cores;
+    }
+
+    @Override
+    public boolean hasRoom() {
+      return hasRoom;
     }
 
     @Override

@@ -277,7 +277,14 @@ public final class Host implements AutoCloseable {
           Replica replica =
               cluster.layout().isHub(seat.participant())
                   ? new PartitionReplica(
-                      cluster, seat, deployment.settings(), opened, heap, packets::wire, control)
+                      cluster,
+                      seat,
+                      deployment.settings(),
+                      opened,
+                      heap,
+                      packets::wire,
+                      control,
+                      jvm.waits())
                   : new JournalReplica(
                       cluster,
                       seat,

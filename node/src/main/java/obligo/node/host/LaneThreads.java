@@ -2,6 +2,7 @@ package obligo.node.host;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import obligo.engine.HubMonitor;
@@ -25,6 +26,7 @@ final class LaneThreads implements LaneHost {
   private final Inbox ofTheHub;
   private final IntFunction<Wire> wires;
   private final IntSupplier lanesSet;
+  private final BooleanSupplier hasRoom;
   private final Map<LaneThread, Running> running = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
@@ -34,12 +36,14 @@ final class LaneThreads implements LaneHost {
       MonitorThread hub,
       Inbox ofTheHub,
       IntFunction<Wire> wires,
-      IntSupplier lanesSet) {
+      IntSupplier lanesSet,
+      BooleanSupplier hasRoom) {
     this.layout = layout;
     this.hub = hub;
     this.ofTheHub = ofTheHub;
     this.wires = wires;
     this.lanesSet = lanesSet;
+    this.hasRoom = hasRoom;
     ofTheHub.whenClosed(this::close);
   }
 
@@ -77,6 +81,11 @@ final class LaneThreads implements LaneHost {
   @Override
   public int cores() {
     return Runtime.getRuntime().availableProcessors();
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return hasRoom.getAsBoolean();
   }
 
   @Override

@@ -18,6 +18,7 @@ import obligo.language.Rulebook;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Settings;
 import obligo.node.report.Activity;
+import obligo.node.report.CoreWaits;
 import obligo.node.report.Counts;
 import obligo.node.report.ProcessReport.Lead;
 import obligo.node.watch.RuleCounts;
@@ -55,7 +56,8 @@ public final class PartitionReplica extends Replica {
       Store store,
       ProcessHeap heap,
       Function<Address, Wire> wires,
-      ControlCalls control) {
+      ControlCalls control,
+      CoreWaits waits) {
     super(cluster, address, settings.tuning(), store, heap);
     log =
         store.openPartition(
@@ -78,7 +80,8 @@ public final class PartitionReplica extends Replica {
                   monitors,
                   inbox,
                   lane -> wires.apply(new Address(lane, address.replica())),
-                  control::lanesSet);
+                  control::lanesSet,
+                  waits::usuallyHasRoom);
           lanes = threads;
           return newHub(
               term,

@@ -74,6 +74,11 @@ public final class CoreWaits {
     return usual;
   }
 
+  /** Whether in the median sample it could have done more. */
+  public boolean usuallyHasRoom() {
+    return usual <= MOST_SLOWDOWN_WITH_ROOM;
+  }
+
   /** Whether in the last sample it could have done more. */
   public boolean hasRoom() {
     return hasRoom;
