@@ -23,7 +23,7 @@ class LaneCountTest {
           HUB,
           new Machine(),
           (peer, notice) -> told.put(peer, ((Notice.Lanes) notice).count()));
-  private int cores = 16;
+  private int cores = 24;
   private boolean hasRoom = true;
   private int set = LaneHost.AS_NEEDED;
   private boolean areLanesAsked;
