@@ -13,6 +13,7 @@ import obligo.engine.Monitor;
  * @param queueBytes how much may wait for the link. A packet that finds more waiting is lost
  * @param coldNanos so much of the work of a monitor that takes over lasts {@link #COLD_SLOWNESS}
  *     times as long
+ * @param threads how many such processors a busy node's monitor can use
  */
 public record Capacity(
     double nanosPerWork,
@@ -20,7 +21,8 @@ public record Capacity(
     double nanosPerByte,
     double linkMbits,
     long queueBytes,
-    long coldNanos) {
+    long coldNanos,
+    int threads) {
   /** How many times as long a process takes over code that it has yet to compile. */
   public static final int COLD_SLOWNESS = 5;
 
@@ -36,6 +38,17 @@ public record Capacity(
 
   /** The same with the prices and the cold start of journal/a-harsher-simulator.md. */
   public static final Capacity MEASURED = new Capacity(600, 70_000, 200, 200, 8 << 20, 500_000_000);
+
+  /** For a monitor with one thread. */
+  public Capacity(
+      double nanosPerWork,
+      double nanosPerPacket,
+      double nanosPerByte,
+      double linkMbits,
+      long queueBytes,
+      long coldNanos) {
+    this(nanosPerWork, nanosPerPacket, nanosPerByte, linkMbits, queueBytes, coldNanos, 1);
+  }
 
   /** For a monitor that is warm from its start. */
   public Capacity(
@@ -55,11 +68,18 @@ public record Capacity(
         nanosPerByte / cores,
         linkMbits,
         queueBytes,
-        (long) (coldNanos / cores));
+        (long) (coldNanos / cores),
+        threads);
   }
 
   public Capacity withLinkMbits(double mbits) {
-    return new Capacity(nanosPerWork, nanosPerPacket, nanosPerByte, mbits, queueBytes, coldNanos);
+    return new Capacity(
+        nanosPerWork, nanosPerPacket, nanosPerByte, mbits, queueBytes, coldNanos, threads);
+  }
+
+  public Capacity withThreads(int count) {
+    return new Capacity(
+        nanosPerWork, nanosPerPacket, nanosPerByte, linkMbits, queueBytes, coldNanos, count);
   }
 
   long processingNanos(long work, long packets, long bytes) {

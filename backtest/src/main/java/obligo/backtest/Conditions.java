@@ -5,6 +5,7 @@ import java.util.function.LongConsumer;
 import obligo.engine.LaneHost;
 import obligo.engine.catchup.CatchUpLimits;
 import obligo.engine.durable.rows.Durability;
+import obligo.engine.parallel.Workers;
 import obligo.engine.session.SessionMeter;
 import obligo.state.MemoryScratch;
 import obligo.state.MemoryStateStore;
@@ -135,6 +136,11 @@ public interface Conditions {
   /** Asked once for each monitor. */
   default Capacity capacityOf(Address seat) {
     return Capacity.UNLIMITED;
+  }
+
+  /** Asked once for each node's monitor. Each worker has the monitor's {@link Capacity}. */
+  default Workers workersOf(Address seat) {
+    return Workers.NONE;
   }
 
   /** Asked once for each monitor. */

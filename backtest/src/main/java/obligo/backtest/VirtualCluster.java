@@ -385,7 +385,11 @@ public final class VirtualCluster {
             conditions.logsMetTriggers());
     if (!layout.isHub(self.participant())) {
       return new NodeMonitor(
-          context, journalOf(replica), stores.openFor(replica, !localJournals), wire);
+          context,
+          journalOf(replica),
+          stores.openFor(replica, !localJournals),
+          wire,
+          conditions.workersOf(self));
     }
     var hub =
         new HubMonitor(context, logOf(replica), controlLinkOf(replica), wire, laneHostOf(replica));

@@ -271,7 +271,7 @@ public final class VirtualMonitor {
   }
 
   private long takeCharge() {
-    long work = monitor.workDone() - workCharged;
+    long work = monitor.workDone() - monitor.workOverlapped() - workCharged;
     long warmNanos = capacity.processingNanos(work, packetsInTurn, bytesInTurn);
     long cold = Math.min(coldNanosLeft, warmNanos);
     coldNanosLeft -= cold;

@@ -77,6 +77,11 @@ public interface Monitor {
    */
   long workDone();
 
+  /** The part of {@link #workDone} that took no time, since workers did it beside other work. */
+  default long workOverlapped() {
+    return 0;
+  }
+
   /**
    * The participants that sent a malformed message, each with what was wrong. Nothing more is read
    * from one for some seconds. Their session then starts afresh, as after a restart.

@@ -16,6 +16,8 @@ import obligo.engine.gate.Pressure;
 import obligo.engine.heap.KeyRoom;
 import obligo.engine.heap.ProcessHeap;
 import obligo.engine.late.LateMatches;
+import obligo.engine.parallel.Parallelism;
+import obligo.engine.parallel.Workers;
 import obligo.engine.rules.PlanCache;
 import obligo.engine.rules.Plans;
 import obligo.engine.rules.UrgentQueries;
@@ -47,7 +49,20 @@ import obligo.verdicts.VerdictProducer;
 import obligo.verdicts.pending.PendingInstances;
 import org.jspecify.annotations.Nullable;
 
-/** A node's monitor: the owner of what its events trigger, and the settler of what they prove. */
+/**
+ * A node's monitor: the owner of what its events trigger, and the settler of what they prove.
+ *
+ * <p>While it is busy, the two work at once for a part of each step:
+ *
+ * <pre>
+ *            runs on              and alone uses
+ * settler    the monitor's thread the index, the states, the scratch, the sessions and the transport
+ * owner      a worker             the producer, its pending set, the plans and the late events
+ * </pre>
+ *
+ * Both read the journal, each through a translation of its own. The durable path uses both sides,
+ * so it runs before them.
+ */
 public final class NodeMonitor implements Monitor {
 
   /** It looks so often whether a throttle or a pause has been lifted. */
@@ -61,6 +76,9 @@ public final class NodeMonitor implements Monitor {
    * followed by a longer one, until peers took this monitor for absent.
    */
   private static final long STEPS_OF_READING = 4;
+
+  /** Beside the owner, a settler that is behind may have so many budgets, as it holds up others. */
+  private static final int STEPS_BESIDE_THE_OWNER = 4;
 
   /** A log that has taken nothing for longer is away, and no pause of the ledger would help it. */
   private static final int SLOW_LOG_MS = 5_000;
@@ -82,6 +100,7 @@ public final class NodeMonitor implements Monitor {
   private final Effort effort = new Effort();
   private final SaveTimes saves = new SaveTimes();
   private final Durability durability;
+  private final Parallelism parallelism;
   private @Nullable DurablePath durable;
   private @Nullable EventOwner owner;
   private Notice.@Nullable Ended toldEnded;
@@ -92,6 +111,8 @@ public final class NodeMonitor implements Monitor {
   private List<Long> bookmark = List.of();
   private boolean isStoreBusy;
   private boolean hasGivenWay;
+  private boolean isOwnerBehind;
+  private boolean wasSettlerBehind;
   private long nowMs;
   private long readUntilWork;
   private long declaredAtMs = Long.MIN_VALUE;
@@ -99,7 +120,13 @@ public final class NodeMonitor implements Monitor {
   private Consumer<Standing> watcher = _ -> {};
   private Runnable afterAStep = () -> {};
 
-  public NodeMonitor(MonitorContext context, SavedEpochs stored, Durability durability, Wire wire) {
+  public NodeMonitor(
+      MonitorContext context,
+      SavedEpochs stored,
+      Durability durability,
+      Wire wire,
+      Workers workers) {
+    parallelism = new Parallelism(workers);
     int self = context.self().participant();
     PlanCache cache = context.planCache();
     this.context = context;
@@ -109,13 +136,12 @@ public final class NodeMonitor implements Monitor {
     failures = new FailureWindow(context.limits().failuresInFlight());
     gap = new LoggedGap(producer);
     schema = context.rulebook().firstSchema();
-    var types = new AddedTypes(() -> schema);
-    journal = new TranslatedEpochs(stored, types::numbered);
+    journal = translated(stored);
     List<State> states = context.rulebook().version(1).ruleSet().states();
     settler =
         new Settler(
             self,
-            journal,
+            translated(stored),
             cache.digestSecret(),
             cache.pastEpochs(),
             journal
@@ -143,8 +169,13 @@ public final class NodeMonitor implements Monitor {
               urgent.addPlan(plan);
               sessions.add(() -> cache.vocabularyOf(version));
             });
+    sessions.useWorkers(parallelism);
     transport = sessions.transport();
     release = new JournalRelease(context, journal, producer, settler, plans);
+  }
+
+  private SavedEpochs translated(SavedEpochs stored) {
+    return new TranslatedEpochs(stored, new AddedTypes(() -> schema)::numbered);
   }
 
   @Override
@@ -155,6 +186,7 @@ public final class NodeMonitor implements Monitor {
   @Override
   public long step(long timeMs) {
     nowMs = timeMs;
+    parallelism.beginStep(workDone(), nowMs);
     sessions.setHasty(saves.callForHaste());
     records.setHasty(saves.callForHaste());
     readUntilWork = settler.workDone() + STEPS_OF_READING * context.limits().workAStep();
@@ -196,7 +228,8 @@ public final class NodeMonitor implements Monitor {
               plans,
               sessions,
               durable,
-              context.limits());
+              context.limits(),
+              parallelism);
       return nowMs;
     }
     long workAtMs = owner == null || durable == null ? followStates() : work(owner, durable);
@@ -235,9 +268,15 @@ public final class NodeMonitor implements Monitor {
     // Packets leave at the end of a step, so a busy store gives way, but never twice running.
     hasGivenWay = isStoreBusy && !hasGivenWay && (settler.isBehind() || leased.hasPromptNews());
     boolean isLeft = hasGivenWay || lasting.searchHistory();
-    isLeft |= settler.step(context.limits().workAStep());
-    fingerprints.setCrowd(settler.crowd());
-    sessions.deliverToSelf();
+    int budget = context.limits().workAStep();
+    // A costly rule takes a turn in each step, and working at once needs more steps.
+    boolean isAtOnce =
+        parallelism.isOn() && settler.isBehind() && hasWork(leased) && !leased.hasDeferred();
+    if (!isAtOnce) {
+      isLeft |= settler.step(budget);
+      fingerprints.setCrowd(settler.crowd());
+      sessions.deliverToSelf();
+    }
     long dueMs = hasGivenWay ? nowMs : lasting.step(nowMs);
     isStoreBusy = dueMs <= nowMs;
     long started = producer.pending().firstIncomplete();
@@ -249,13 +288,16 @@ public final class NodeMonitor implements Monitor {
     leased.setUnhurried(!records.mayRide(nowMs) && !lasting.takesOverFromBehind());
     // A node that falls behind should make only its own instances late. Another node's backlog,
     // which its settler answers from the past, should not.
-    int budget = context.limits().workAStep();
-    int ofTheOwner = settler.isBehind() ? Math.max(2, budget / OWNERS_PART) : budget;
-    boolean isBehind = leased.step(end, ofTheOwner, nowMs);
-    // What a new epoch asks leaves at the end of this step, so costly rules wait for the next.
-    if (isBehind || (!hasGivenWay && producer.pending().firstIncomplete() == started)) {
-      leased.judgeDeferred();
+    if (isAtOnce) {
+      int ofTheOwner = wasSettlerBehind ? budget * STEPS_BESIDE_THE_OWNER / OWNERS_PART : budget;
+      sessions.runBeside(() -> settleBesideTheOwner(budget), () -> own(leased, end, ofTheOwner));
+      fingerprints.setCrowd(settler.crowd());
+      // Neither has seen what the other has just done, and the durable path has seen nothing.
+      isLeft = true;
+    } else {
+      var _ = own(leased, end, settler.isBehind() ? budget / OWNERS_PART : budget);
     }
+    wasSettlerBehind = settler.isBehind();
     failures.update(producer.newsStamp(), producer::logged);
     if ((failures.isHalfFull() || lasting.waitsForTheLog()) && producer.hasNews()) {
       producer.requestPromptAck();
@@ -263,13 +305,40 @@ public final class NodeMonitor implements Monitor {
     }
     release.step(() -> need(leased, lasting), nowMs);
     tellTheHub();
-    if (!isBehind && !settler.isBehind()) {
+    if (!isOwnerBehind && !settler.isBehind()) {
       sessions.reach(journal.closed() ? Epochs.FOREVER : journal.next());
     }
-    long workAtMs = isLeft || isBehind || leased.hasDeferred() ? nowMs : dueMs;
+    long workAtMs = isLeft || isOwnerBehind || leased.hasDeferred() ? nowMs : dueMs;
     declaredAtMs = producer.pending().firstIncomplete() > started ? nowMs : declaredAtMs;
     noteEffort(workAtMs <= nowMs);
     return workAtMs;
+  }
+
+  private boolean hasWork(EventOwner leased) {
+    return isOwnerBehind
+        || leased.hasPromptNews()
+        || producer.pending().firstIncomplete() < journal.next();
+  }
+
+  /** Returns the work done. */
+  private long settleBesideTheOwner(int budget) {
+    long before = settler.workDone();
+    for (int steps = 0; steps < STEPS_BESIDE_THE_OWNER && settler.isBehind(); steps++) {
+      var _ = settler.step(budget);
+    }
+    return settler.workDone() - before;
+  }
+
+  /** Gives the owner its part of a step, and returns the work on its critical path. */
+  private long own(EventOwner leased, long end, int budget) {
+    long before = leased.workDone() - workOverlapped();
+    long started = producer.pending().firstIncomplete();
+    isOwnerBehind = leased.step(end, Math.max(2, budget), nowMs);
+    // What a new epoch asks leaves at the end of this step, so costly rules wait for the next.
+    if (isOwnerBehind || (!hasGivenWay && producer.pending().firstIncomplete() == started)) {
+      leased.judgeDeferred();
+    }
+    return leased.workDone() - workOverlapped() - before;
   }
 
   /** A monitor that waits for other nodes must not hold up its ledger, which theirs may await. */
@@ -458,6 +527,11 @@ public final class NodeMonitor implements Monitor {
     return settler.workDone()
         + (owner == null ? 0 : owner.workDone())
         + (durable == null ? 0 : durable.workDone());
+  }
+
+  @Override
+  public long workOverlapped() {
+    return parallelism.workOverlapped();
   }
 
   @Override

@@ -6,7 +6,8 @@ import java.util.function.Predicate;
 
 /**
  * One node's journal as its monitor sees it: only what is saved, and only whole epochs. An epoch is
- * whole once a batch has ended it, or once the node has closed.
+ * whole once a batch has ended it, or once the node has closed. A busy monitor reads it from two
+ * threads at once.
  */
 public interface SavedEpochs {
   /** The oldest epoch that can still be read. */

@@ -19,6 +19,7 @@ import obligo.engine.owner.InstanceState;
 import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.SlowLanes;
 import obligo.engine.owner.Waits;
+import obligo.engine.parallel.Parallelism;
 import obligo.engine.rules.PlanCache;
 import obligo.engine.rules.Plans;
 import obligo.formats.BookmarkBytes;
@@ -106,7 +107,8 @@ public final class EventOwner {
       Plans plans,
       Peers peers,
       Handover durable,
-      CatchUpLimits limits) {
+      CatchUpLimits limits,
+      Parallelism parallelism) {
     this.limits = limits;
     this.durable = durable;
     this.journal = journal;
@@ -129,7 +131,8 @@ public final class EventOwner {
             new Facts(cache.pastEpochs()),
             new Evaluator(),
             () -> stepMs,
-            limits);
+            limits,
+            parallelism);
     paths = new Paths(context, durable, slowPeers);
     firstOwnEpoch = pending.next();
     present = firstOwnEpoch;
@@ -158,7 +161,9 @@ public final class EventOwner {
     boolean mayOpenOld = paths.backlog(oldBefore) < limits.mostBacklog();
     boolean isLeft = false;
     if (mayOpenOld || pending.firstIncomplete() >= oldBefore) {
-      isLeft = repeat(budget / 2, () -> declareSome(end, budget / 2, nowMs));
+      // An owner whose budget has been cut must not run ahead by way of its workers.
+      int slabs = budget < limits.workAStep() ? 1 : paths.slabsAtOnce();
+      isLeft = repeat(budget / 2 * slabs, () -> declareSome(end, budget / 2, nowMs));
       paths.openChosen();
     }
     boolean isPresentLeft = isLeft && pending.firstIncomplete() >= oldBefore;
@@ -290,6 +295,7 @@ public final class EventOwner {
       declared = declared.next < declared.end ? declared : null;
       return work;
     }
+    paths.openFullSlabs();
     // A slice joins the entries that its epoch has, which recovery would then open a second time.
     boolean mayAddSlice = !isRecovering() || pending.next() > firstOwnEpoch;
     if (producer.awaitsAVersion(nowMs)) {

@@ -4,6 +4,7 @@ import java.util.function.LongSupplier;
 import obligo.engine.owner.Handover;
 import obligo.engine.owner.InstanceRoom;
 import obligo.engine.owner.SlowLanes;
+import obligo.engine.parallel.Parallelism;
 import obligo.engine.rules.Plans;
 import obligo.logic.Evaluator;
 import obligo.logic.Facts;
@@ -32,4 +33,5 @@ record OwnerContext(
     Facts facts,
     Evaluator evaluator,
     LongSupplier clock,
-    CatchUpLimits limits) {}
+    CatchUpLimits limits,
+    Parallelism parallelism) {}

@@ -47,7 +47,11 @@ final class Paths {
   final SlowLanes lanes;
   private final LivePath live;
   private final Overflows overflows;
-  private final List<Chosen> chosen = new ArrayList<>();
+
+  /** What is chosen for the next slab, and for those before it, which wait for the workers. */
+  private List<Chosen> chosen = new ArrayList<>();
+
+  private final List<List<Chosen>> fullSlabs = new ArrayList<>();
   private final SlowPeers slowPeers;
   private final InstanceRoom room;
   private final Handover durable;
@@ -98,7 +102,8 @@ final class Paths {
             lanes,
             room,
             owner.facts(),
-            owner.evaluator());
+            owner.evaluator(),
+            owner.parallelism());
     live = new LivePath(shared, new FromLive(), limits.foldEvery(), limits.fewFacts());
     overflows = new Overflows(owner, this::holders, slowPeers);
     versionSeen = plans.rulebook().version();
@@ -299,7 +304,10 @@ final class Paths {
     if (chosen.size() != 1
         || chosen.getFirst().declared.epoch() != epoch - 1
         || plans.rulebook().inForceAt(epoch).start() == epoch) {
-      openChosen();
+      endSlab();
+    }
+    if (fullSlabs.size() >= slabsAtOnce()) {
+      openFullSlabs();
     }
     if (more.size() > 0) {
       chosen.add(more);
@@ -308,10 +316,27 @@ final class Paths {
 
   /** It is an error to judge anything while instances are chosen and not opened. */
   void openChosen() {
+    endSlab();
+    openFullSlabs();
+  }
+
+  private void endSlab() {
     if (!chosen.isEmpty()) {
-      live.open(chosen, nowMs);
-      chosen.clear();
+      fullSlabs.add(chosen);
+      chosen = new ArrayList<>();
     }
+  }
+
+  /** Opens all that is chosen but the last slab, which the next epoch may yet share. */
+  void openFullSlabs() {
+    if (!fullSlabs.isEmpty()) {
+      live.open(fullSlabs, nowMs);
+      fullSlabs.clear();
+    }
+  }
+
+  int slabsAtOnce() {
+    return live.slabsAtOnce();
   }
 
   /** Gives the live path and the jobs up to about so much work each, and returns the work done. */

@@ -11,7 +11,7 @@ import obligo.model.Prefetch;
 import obligo.protocol.Matches;
 
 /**
- * The matches and alarms that have come for all of a node's slabs, and have not reached their
+ * The matches and alarms that have come for the slabs of a shard, and have not reached their
  * instances yet. Each step from a match to its instance is likely to miss the processor's cache.
  * Taking one step for many matches at a time lets those misses overlap.
  *
@@ -20,6 +20,8 @@ import obligo.protocol.Matches;
 final class Inbox {
   /** Room for more matches than this is given back after use. */
   private static final int KEPT_ROOM = 1 << 15;
+
+  final Effects effects;
 
   private final LiveContext context;
   private final CatchUp catchUp;
@@ -36,7 +38,11 @@ final class Inbox {
   /** Whether the last match woke all its readers for the evaluator, so the next need not. */
   private boolean areAllWoken;
 
-  Inbox(LiveContext context, CatchUp catchUp, int fewMatches) {
+  /** By how much the matches that it has just kept have made their slabs grow. */
+  private long grownBytes;
+
+  Inbox(LiveContext context, CatchUp catchUp, Effects effects, int fewMatches) {
+    this.effects = effects;
     this.fewMatches = fewMatches;
     this.context = context;
     this.catchUp = catchUp;
@@ -58,6 +64,11 @@ final class Inbox {
 
   int size() {
     return matches.size();
+  }
+
+  /** About how many units of work it takes to open. */
+  long weight() {
+    return matches.size() + ringing.stream().mapToLong(SlabBatch::alarmsDue).sum();
   }
 
   boolean isEmpty() {
@@ -96,6 +107,9 @@ final class Inbox {
         }
       }
     }
+    long bytes = grownBytes;
+    grownBytes = 0;
+    effects.run(() -> context.room().grow(bytes));
     matches = matches.size() > KEPT_ROOM ? new Matches() : matches;
     matches.clear();
     batches.clear();
@@ -142,7 +156,10 @@ final class Inbox {
     Slab slab = batch.slab;
     for (int link = batch.newestReader(row); link != Slab.NONE; link = slab.earlierReader(link)) {
       if (slab.isOpen(slab.instanceOf(link))) {
-        slab.handOn(slab.instanceOf(link), InstanceState.IN_A_JOB, catchUp::takeDeclined);
+        slab.handOn(
+            slab.instanceOf(link),
+            InstanceState.IN_A_JOB,
+            each -> effects.run(() -> catchUp.takeDeclined(each)));
       }
     }
   }
@@ -187,8 +204,8 @@ final class Inbox {
           Outlooks.extend(path, shapes.slot(lookup), offset, tabling == Tabling.EPOCHS ? 1 : value);
     } else if (!slab.reachesItsTotal(link, value)) {
       return;
-    } else if (slab.isMetByItsTotal(link) && !context.pending().doubts().hasAny()) {
-      slab.meet(instance, context.pending());
+    } else if (slab.isMetByItsTotal(link) && !effects.hasDoubts()) {
+      effects.meet(slab, instance);
       return;
     } else {
       path = Outlooks.extend(path, shapes.slot(lookup), 0, 0);
@@ -200,6 +217,6 @@ final class Inbox {
     long before = batch.slab.kept.bytes();
     batch.keep(matches, at);
     batch.slab.addUpIfDense(fewMatches);
-    context.room().grow(batch.slab.kept.bytes() - before);
+    grownBytes += batch.slab.kept.bytes() - before;
   }
 }

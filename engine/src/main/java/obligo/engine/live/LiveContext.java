@@ -2,6 +2,7 @@ package obligo.engine.live;
 
 import obligo.engine.owner.InstanceRoom;
 import obligo.engine.owner.SlowLanes;
+import obligo.engine.parallel.Parallelism;
 import obligo.engine.rules.Plans;
 import obligo.logic.Evaluator;
 import obligo.logic.Facts;
@@ -23,4 +24,5 @@ public record LiveContext(
     SlowLanes lanes,
     InstanceRoom room,
     Facts facts,
-    Evaluator evaluator) {}
+    Evaluator evaluator,
+    Parallelism parallelism) {}

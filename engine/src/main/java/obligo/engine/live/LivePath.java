@@ -4,13 +4,15 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Queue;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import obligo.engine.owner.Awaited;
 import obligo.engine.owner.Handover;
@@ -18,21 +20,25 @@ import obligo.engine.owner.InstanceHolder;
 import obligo.engine.owner.InstanceState;
 import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.Waits;
+import obligo.engine.parallel.Parallelism;
 import obligo.engine.rules.Plans;
 import obligo.engine.shapes.Shapes;
 import obligo.model.Epochs;
 import obligo.model.Prefetch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The slabs of one node: it opens them, gives those with news their turns, and empties old ones.
  */
 public final class LivePath {
+  /** The room hears what slabs take only once they are open, so few are filled at once. */
+  private static final int MOST_SHARDS = 4;
+
   private final LiveContext context;
   private final CatchUp catchUp;
 
-  private final Inbox inbox;
-  private final SlabOpener opener;
-  private final SlabJudge judge;
+  private final Supplier<Shard> newShard;
+  private final List<Shard> shards = new ArrayList<>(1);
 
   /**
    * Oldest first. Empty ones stay until the next {@link #handOnStragglers}, or until they are the
@@ -40,10 +46,10 @@ public final class LivePath {
    */
   private final ArrayDeque<Slab> slabs = new ArrayDeque<>();
 
-  private final Queue<Slab> withNews = new ArrayDeque<>();
-
   /** By version, the rules that a later one ends or abandons. */
   private final Int2ObjectMap<BitSet> ending = new Int2ObjectOpenHashMap<>(1);
+
+  private int lastShard;
 
   /**
    * @param mostEvaluations an instance goes to catch-up once it has been evaluated so often in vain
@@ -53,35 +59,78 @@ public final class LivePath {
     this.context = context;
     this.catchUp = catchUp;
 
-    inbox = new Inbox(context, catchUp, fewMatches);
-    opener = new SlabOpener(context, inbox);
-    judge = new SlabJudge(context, catchUp, mostEvaluations);
+    newShard = () -> new Shard(context, catchUp, mostEvaluations, fewMatches);
+  }
+
+  public int slabsAtOnce() {
+    return Math.min(MOST_SHARDS, context.parallelism().degree());
   }
 
   /**
-   * Opens instances of one epoch, or of two consecutive ones with one version, and asks their
-   * obligations. Those of rules that it does not take go to catch-up.
+   * Opens a slab for each of up to {@link #slabsAtOnce} lists, and asks its obligations. A list has
+   * instances of one epoch, or of two consecutive ones with one version. Those of rules that it
+   * does not take go to catch-up.
    */
-  public void open(List<Chosen> epochs, long nowMs) {
-    long epoch = epochs.getFirst().declared.epoch();
-    int version = context.plans().rulebook().inForceAt(epoch).number();
-    Shapes shapes = context.plans().cache().shapesOf(context.plans().version(version));
-    int[][] shapeOf = new int[epochs.size()][];
-    int instances = 0;
-    int lookups = 0;
-    for (int i = 0; i < shapeOf.length; i++) {
-      shapeOf[i] = shapesOf(epochs.get(i), shapes, endingIn(version));
-      instances += shapeOf[i].length;
-      lookups += countLookups(shapes, shapeOf[i]);
+  public void open(List<List<Chosen>> ofSlabs, long nowMs) {
+    if (ofSlabs.size() > slabsAtOnce()) {
+      throw new IllegalArgumentException("Two slabs would be filled in one shard at once");
     }
-    var slab = new Slab(epoch, nowMs, shapes, version, instances, lookups, withNews::add);
-    opener.begin(instances, lookups);
-    for (int i = 0; i < shapeOf.length; i++) {
-      opener.open(slab, epochs.get(i), shapeOf[i]);
+    while (shards.size() < slabsAtOnce()) {
+      shards.add(newShard.get());
     }
-    opener.send(epochs.getFirst().isOverdue);
-    slabs.add(slab);
-    context.room().grow(slab.triggerBytes());
+    List<Filling> fillings = new ArrayList<>();
+    for (List<Chosen> epochs : ofSlabs) {
+      lastShard = (lastShard + 1) % slabsAtOnce();
+      fillings.add(new Filling(shards.get(lastShard), epochs, nowMs));
+    }
+    context.parallelism().runAll(List.copyOf(fillings));
+    fillings.forEach(Filling::send);
+  }
+
+  /** One slab in the making. As a task, it changes nothing but that slab and its shard. */
+  private final class Filling implements Parallelism.Task {
+    private final Shard shard;
+    private final List<Chosen> epochs;
+    private final long nowMs;
+    private final int version;
+    private final Shapes shapes;
+    private final int[][] shapeOf;
+    private @Nullable Slab filled;
+
+    Filling(Shard shard, List<Chosen> epochs, long nowMs) {
+      this.shard = shard;
+      this.epochs = epochs;
+      this.nowMs = nowMs;
+      version = context.plans().rulebook().inForceAt(epochs.getFirst().declared.epoch()).number();
+      shapes = context.plans().cache().shapesOf(context.plans().version(version));
+      shapeOf = new int[epochs.size()][];
+      Arrays.setAll(shapeOf, i -> shapesOf(epochs.get(i), shapes, endingIn(version)));
+    }
+
+    @Override
+    public long run() {
+      int instances = 0;
+      int lookups = 0;
+      for (int[] ofAnEpoch : shapeOf) {
+        instances += ofAnEpoch.length;
+        lookups += countLookups(shapes, ofAnEpoch);
+      }
+      long epoch = epochs.getFirst().declared.epoch();
+      var slab = new Slab(epoch, nowMs, shapes, version, instances, lookups, shard.withNews::add);
+      shard.opener.begin(instances, lookups);
+      for (int i = 0; i < shapeOf.length; i++) {
+        shard.opener.open(slab, epochs.get(i), shapeOf[i]);
+      }
+      filled = slab;
+      return instances;
+    }
+
+    void send() {
+      Slab slab = Objects.requireNonNull(filled);
+      shard.opener.send(epochs.getFirst().isOverdue);
+      slabs.add(slab);
+      context.room().grow(slab.triggerBytes());
+    }
   }
 
   private int[] shapesOf(Chosen chosen, Shapes shapes, BitSet endingRules) {
@@ -132,33 +181,62 @@ public final class LivePath {
 
   /** Whether no more than so many matches wait to be read. */
   public boolean hasLittleNews(long matches) {
-    return inbox.size() <= matches;
+    long waiting = 0;
+    for (Shard shard : shards) {
+      waiting += shard.inbox.size();
+    }
+    return waiting <= matches;
   }
 
   public boolean hasNews() {
-    return !withNews.isEmpty() || !inbox.isEmpty();
+    for (Shard shard : shards) {
+      if (shard.hasNews()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Does up to about so much work, and returns how much. */
   public int judgeSome(int budget) {
-    inbox.open();
-    int work = 0;
-    while (work < budget && !withNews.isEmpty()) {
-      Slab slab = withNews.remove();
-      work += judge.judgeSome(slab, budget - work);
-      if (slab.takeFlood()) {
-        openIn(slab)
-            .filter(slab::awaitsABusyPast)
-            .forEach(each -> slab.handOn(each, InstanceState.IN_A_JOB, catchUp::takeDeclined));
-      }
-      if (slab.hasNews()) {
-        withNews.add(slab);
+    int work = context.parallelism().isOn() ? siftAtOnce() : 0;
+    openInboxes();
+    for (Shard shard : shards) {
+      while (work < budget && !shard.withNews.isEmpty()) {
+        Slab slab = shard.withNews.remove();
+        work += shard.judge.judgeSome(slab, budget - work);
+        if (slab.takeFlood()) {
+          openIn(slab)
+              .filter(slab::awaitsABusyPast)
+              .forEach(each -> slab.handOn(each, InstanceState.IN_A_JOB, catchUp::takeDeclined));
+        }
+        if (slab.hasNews()) {
+          shard.withNews.add(slab);
+        }
       }
     }
     while (!slabs.isEmpty() && slabs.getFirst().open() == 0) {
       slabs.removeFirst();
     }
     return work;
+  }
+
+  /** Has workers do what needs no evaluator, if there is enough of that. Returns the work done. */
+  private int siftAtOnce() {
+    List<Shard> withMail = shards.stream().filter(shard -> !shard.inbox.isEmpty()).toList();
+    if (withMail.size() < 2 || context.pending().doubts().hasAny()) {
+      return 0;
+    }
+    withMail.forEach(shard -> shard.effects.hold());
+    context.parallelism().forEach(withMail, shard -> shard.inbox.weight(), Shard::sift);
+    withMail.forEach(shard -> shard.effects.release());
+    return withMail.stream().mapToInt(shard -> shard.sifted).sum();
+  }
+
+  private void openInboxes() {
+    for (Shard shard : shards) {
+      shard.inbox.open();
+    }
   }
 
   /** How many instances of epochs before this one were opened after this time, and are open. */
@@ -176,7 +254,7 @@ public final class LivePath {
 
   /** Parks what was opened by this time, and awaits only windows that ended before this epoch. */
   public void park(long openedByMs, long overdueBefore, Predicate<InstanceHolder> mayStay) {
-    inbox.open();
+    openInboxes();
     for (Slab slab : slabs) {
       if (slab.startedMs <= openedByMs
           && slab.firstWindowEnd < overdueBefore
@@ -258,11 +336,13 @@ public final class LivePath {
 
   /** Names the instances that have no news, though their answers prove a verdict. */
   public List<String> auditSleepers() {
-    inbox.open();
+    openInboxes();
     List<String> sleepers = new ArrayList<>();
     for (Slab slab : slabs) {
       openIn(slab)
-          .filter(each -> slab.isAsleep(each) && judge.forecast(slab, each).isProved())
+          .filter(
+              each ->
+                  slab.isAsleep(each) && shards.getFirst().judge.forecast(slab, each).isProved())
           .forEach(
               each ->
                   sleepers.add(

@@ -194,9 +194,13 @@ final class Slab implements InstanceHolder {
     }
   }
 
+  boolean isFlooded() {
+    return timesAddedUp >= TIMES_OF_A_FLOOD;
+  }
+
   /** True once each time that it has had to add up its matches several times more. */
   boolean takeFlood() {
-    boolean isFlooded = timesAddedUp >= TIMES_OF_A_FLOOD;
+    boolean isFlooded = isFlooded();
     timesAddedUp = isFlooded ? 0 : timesAddedUp;
     return isFlooded;
   }
@@ -609,8 +613,13 @@ final class Slab implements InstanceHolder {
   }
 
   /** Gives an open instance and its twins the verdict met. */
-  @SuppressWarnings("ReferenceEquality") // Entries are replaced whenever their slots change.
   void meet(int instance, PendingInstances pending) {
+    logMet(instance, pending);
+    leave(instance, InstanceState.DECIDED);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Entries are replaced whenever their slots change.
+  void logMet(int instance, PendingInstances pending) {
     EpochInstances declared = pending.epochInstances(epochOf(instance));
     for (int each = instance; declared != null && each != NONE; each = nextTwin(each)) {
       int slot = rows[each * ROW_WIDTH + SLOT];
@@ -622,23 +631,38 @@ final class Slab implements InstanceHolder {
         pending.meet(declared, entry(each), slot, 1);
       }
     }
-    leave(instance, InstanceState.DECIDED);
   }
 
   /** Gives up an open instance and its twins. */
   void handOn(int instance, InstanceState next, Consumer<OpenInstance> taker) {
+    forEachTwin(instance, taker);
+    leave(instance, next);
+  }
+
+  /** The instance itself comes first. */
+  void forEachTwin(int instance, Consumer<OpenInstance> taker) {
     for (int each = instance; each != NONE; each = nextTwin(each)) {
       taker.accept(instance(each));
     }
-    leave(instance, next);
   }
 
   /** Forgets an instance and its twins, and any batch that it was the last to read. */
   void leave(int instance, InstanceState next) {
     (isOpen(instance) ? InstanceState.LIVE : InstanceState.DECIDED).requireMoveTo(next);
-    bits[2 * (instance >>> 6)] &= ~(1L << instance);
+    close(instance);
+    dropTriggers(instance);
+  }
+
+  void dropTriggers(int instance) {
     for (int each = instance; each != NONE; each = nextTwin(each)) {
       triggers[each] = null;
+    }
+  }
+
+  /** All of {@link #leave} for an open instance, but it keeps the triggers. */
+  void close(int instance) {
+    bits[2 * (instance >>> 6)] &= ~(1L << instance);
+    for (int each = instance; each != NONE; each = nextTwin(each)) {
       open--;
     }
     int end = endOfLinks(instance);

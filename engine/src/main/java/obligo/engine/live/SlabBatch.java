@@ -89,7 +89,7 @@ final class SlabBatch extends AskedBatch {
   }
 
   void cancel() {
-    Objects.requireNonNull(inquiry).cancel();
+    inbox.effects.run(Objects.requireNonNull(inquiry)::cancel);
   }
 
   int newestReader(int row) {
@@ -134,6 +134,11 @@ final class SlabBatch extends AskedBatch {
     if (through() >= firstAlarm || lateAlarms != null) {
       inbox.addRinging(this);
     }
+  }
+
+  /** How many alarms {@link #ring} will look at. */
+  int alarmsDue() {
+    return through() < firstAlarm ? 0 : alarmCount;
   }
 
   /** Reads what {@link #ring} will: see {@link obligo.model.Prefetch}. */

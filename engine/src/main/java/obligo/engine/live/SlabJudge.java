@@ -1,5 +1,6 @@
 package obligo.engine.live;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntPriorityQueue;
 import obligo.engine.late.Relocation;
 import obligo.engine.owner.InstanceState;
@@ -24,12 +25,18 @@ final class SlabJudge {
   private final LiveContext context;
   private final Facts facts;
   private final CatchUp catchUp;
+  private final Effects effects;
   private final int mostEvaluations;
   private final int[] bunch = new int[Prefetch.BUNCH];
   private final long[] outlooks = new long[Prefetch.BUNCH];
+
+  /** What the sifting in hand leaves for the evaluator. */
+  private final IntArrayList left = new IntArrayList();
+
   private long factsRead;
 
-  SlabJudge(LiveContext context, CatchUp catchUp, int mostEvaluations) {
+  SlabJudge(LiveContext context, CatchUp catchUp, Effects effects, int mostEvaluations) {
+    this.effects = effects;
     this.context = context;
     this.catchUp = catchUp;
     this.mostEvaluations = mostEvaluations;
@@ -62,6 +69,14 @@ final class SlabJudge {
     return unitsSince(before);
   }
 
+  /** The same for a worker, which may not use the evaluator: it leaves those instances awake. */
+  int sift(Slab slab) {
+    int work = judgeSome(slab, Integer.MAX_VALUE);
+    left.forEach(slab::wake);
+    left.clear();
+    return work;
+  }
+
   private void judge(Slab slab, int instance, long outlook) {
     if (!slab.isOpen(instance)) {
       return;
@@ -79,8 +94,10 @@ final class SlabJudge {
       return;
     } else if (isMet && !context.pending().logsEvidenceOf(Verdict.MET)) {
       if (!handOnIfDoubted(slab, instance, Verdict.MET)) {
-        slab.meet(instance, context.pending());
+        effects.meet(slab, instance);
       }
+    } else if (effects.areHeld()) {
+      left.add(instance);
     } else if (context
         .lanes()
         .defers(version, slab.rule(instance), new Deferred(this, slab), instance)) {
@@ -149,7 +166,7 @@ final class SlabJudge {
   /** Only a job can judge it with its late events in their own epochs. */
   private boolean handOnIfDoubted(Slab slab, int instance, Verdict verdict) {
     boolean handsOn =
-        context.pending().doubts().hasAny()
+        effects.hasDoubts()
             && Relocation.of(
                     context.pending(),
                     slab.epochOf(instance),

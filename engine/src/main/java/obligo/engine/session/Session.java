@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
+import obligo.engine.parallel.Parallelism;
 import obligo.protocol.Answers;
 import obligo.protocol.Channel;
 import obligo.protocol.Coverage;
@@ -28,6 +29,7 @@ final class Session {
   private static final int TURNS_TO_ASK_AGAIN = 10;
 
   private static final int LEAST_VOIDED_ROWS = 64;
+  private static final int WEIGHED_BATCHES = 64;
 
   final int peer;
   final Channel channel;
@@ -41,11 +43,15 @@ final class Session {
   /** What the peer has asked, by its numbers. */
   final Long2ObjectMap<IncomingBatch> incoming = new Long2ObjectLinkedOpenHashMap<>();
 
-  /** Batches that wait for credit, uncoded. One that is cancelled meanwhile never leaves. */
+  /**
+   * Batches that wait uncoded, for credit or for a worker. One that is cancelled meanwhile never
+   * leaves.
+   */
   private final SequencedSet<OutgoingBatch> unasked = new LinkedHashSet<>(0);
 
   private final boolean isWithAHub;
   private final SessionMeter meter;
+  private final Parallelism parallelism;
   private final List<IncomingBatch> silent = new ArrayList<>();
 
   /** What waits for the node's {@linkplain Turns turn}, uncoded so that other frames can pass. */
@@ -75,7 +81,12 @@ final class Session {
 
   long watermarkHeard = -1;
 
-  Session(int peer, boolean isWithAHub, Channel channel, SessionMeter meter) {
+  /** The size of the messages that wait for a worker to decode them. */
+  int undecodedBytes;
+
+  Session(
+      int peer, boolean isWithAHub, Channel channel, SessionMeter meter, Parallelism parallelism) {
+    this.parallelism = parallelism;
     this.isWithAHub = isWithAHub;
     this.meter = meter;
     this.peer = peer;
@@ -91,7 +102,7 @@ final class Session {
   void ask(OutgoingBatch batch) {
     if (batch.isCancelled || batch.hasLeft) {
       return;
-    } else if (unasked.isEmpty() && hasRoomToAsk()) {
+    } else if (unasked.isEmpty() && hasRoomToAsk() && !parallelism.isOn()) {
       write(batch);
     } else {
       unasked.add(batch);
@@ -185,10 +196,25 @@ final class Session {
     return !silent.isEmpty();
   }
 
-  byte[] takeMessage() {
-    while (!unasked.isEmpty() && hasRoomToAsk()) {
+  /** Whether {@link #writeAsks} has anything to do. */
+  boolean canWriteAsks() {
+    return !unasked.isEmpty() && hasRoomToAsk();
+  }
+
+  /** The rows of the first batches that wait, of which a backlog may have very many. */
+  long unaskedRows() {
+    return unasked.stream().limit(WEIGHED_BATCHES).mapToLong(it -> it.obligations.size()).sum();
+  }
+
+  /** It changes nothing but this session and its batches, so several sessions can do so at once. */
+  void writeAsks() {
+    while (canWriteAsks()) {
       write(unasked.removeFirst());
     }
+  }
+
+  byte[] takeMessage() {
+    writeAsks();
     echoes.flush();
     writeSilence();
     if (watermark >= 0) {

@@ -4,8 +4,8 @@ import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
 
 /**
- * Hears, on a monitor's thread, of what it exchanges with other monitors, and not with itself. It
- * must keep no batch.
+ * Hears of what a monitor exchanges with other monitors, and not with itself. It must keep no
+ * batch. Only {@link #wroteObligations} may be called by several of the monitor's workers at once.
  */
 public interface SessionMeter {
   SessionMeter NONE = new SessionMeter() {};

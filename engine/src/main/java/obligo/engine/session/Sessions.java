@@ -4,11 +4,15 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import obligo.engine.parallel.Parallelism;
+import obligo.engine.parallel.Workers;
 import obligo.language.Trigger;
 import obligo.model.BadInput;
 import obligo.model.Layout;
@@ -35,6 +39,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One monitor's sessions with all participants. That with itself goes through a queue, with no
  * codec. In each step, call {@link #deliver}, do the work, and call {@link #flush}.
+ *
+ * <p>At a busy node, workers decode messages and encode obligations, each for sessions of its own.
  */
 public final class Sessions implements Peers {
   /** The monitor that the sessions serve. */
@@ -117,6 +123,9 @@ public final class Sessions implements Peers {
   /** A hub is probed after a second, and is silent once it has ignored that for so long. */
   private static final int SILENT_MS = 300;
 
+  /** Messages gather for the workers up to this size, before the host is asked for room again. */
+  private static final int MOST_UNDECODED_BYTES = 1 << 17;
+
   private static final List<OutgoingBatch> NO_BATCHES = List.of();
   private static final long NO_NEWS = Long.MAX_VALUE;
 
@@ -140,13 +149,16 @@ public final class Sessions implements Peers {
   /** Batches are numbered for each peer, so that an answer names its batch in a few bits. */
   private final long[] nextBatch;
 
-  /** The peers whose messages wait for keys. */
+  /** The peers whose messages wait for keys, or within {@link #deliver} for the workers. */
   private final BitSet holding = new BitSet();
 
   private final BitSet silentHubs = new BitSet();
   private final Turns turns;
   private final ThinFlows flows;
   private final Reasking reasking;
+  private final HeldCalls heldCalls = new HeldCalls();
+  private Parallelism parallelism = new Parallelism(Workers.NONE);
+  private int undecodedBytes;
   private boolean areEndsAwaited;
   private boolean hasUnread;
   private long falseMatches;
@@ -181,6 +193,19 @@ public final class Sessions implements Peers {
     vocabularies.add(vocabulary);
   }
 
+  /** It comes before the first step. A hub's sessions share keys, and so cannot use workers. */
+  public void useWorkers(Parallelism ofANode) {
+    parallelism = ofANode;
+  }
+
+  /**
+   * Runs a settler and an owner at once. The sessions belong to the settler meanwhile, which
+   * replies as usual. The owner may choose routes, and what it asks or cancels waits for the end.
+   */
+  public void runBeside(Parallelism.Task settler, Parallelism.Task owner) {
+    heldCalls.during(() -> parallelism.runAll(List.of(settler, owner)));
+  }
+
   public Transport transport() {
     return transport;
   }
@@ -188,15 +213,14 @@ public final class Sessions implements Peers {
   /** Acts on all that has arrived. */
   public void deliver(long timeMs) {
     nowMs = timeMs;
-    hasUnread = transport.deliver(nowMs, host::hasTime);
-    for (int peer = holding.nextSetBit(0); peer >= 0; peer = holding.nextSetBit(peer + 1)) {
-      try {
-        read(peer);
-      } catch (BadInput malformed) {
-        holding.clear(peer);
-        transport.spoil(peer, String.valueOf(malformed.getMessage()), nowMs);
-      }
-    }
+    boolean wasFull;
+    do {
+      hasUnread = transport.deliver(nowMs, () -> host.hasTime() && !isFullOfUndecoded());
+      wasFull = isFullOfUndecoded();
+      // Not from within the transport: a hub's message may restart the stream that it is reading.
+      readHeld();
+    } while (wasFull && host.hasTime());
+    hasUnread |= wasFull;
     if (layout.isHub(self) && !layout.isLane(self)) {
       reviewRelays();
     }
@@ -205,6 +229,31 @@ public final class Sessions implements Peers {
       askForTheRest(handedBack.remove().batch);
     }
     deliverToSelf();
+  }
+
+  private boolean isFullOfUndecoded() {
+    return undecodedBytes >= MOST_UNDECODED_BYTES;
+  }
+
+  private void readHeld() {
+    if (undecodedBytes > 0) {
+      undecodedBytes = 0;
+      parallelism.forEach(
+          holding.stream().mapToObj(this::with).toList(),
+          session -> session.undecodedBytes,
+          session -> {
+            session.undecodedBytes = 0;
+            session.channel.decodeAhead(nowMs);
+          });
+    }
+    for (int peer = holding.nextSetBit(0); peer >= 0; peer = holding.nextSetBit(peer + 1)) {
+      try {
+        read(peer);
+      } catch (BadInput malformed) {
+        holding.clear(peer);
+        transport.spoil(peer, String.valueOf(malformed.getMessage()), nowMs);
+      }
+    }
   }
 
   private void askForTheRest(OutgoingBatch asked) {
@@ -228,6 +277,12 @@ public final class Sessions implements Peers {
   /** Sends what is due, and returns when to take the next step. */
   public long flush() {
     long turnMs = turns.release(nowMs, this::release);
+    if (parallelism.isOn()) {
+      parallelism.forEach(
+          Arrays.stream(sessions).filter(Objects::nonNull).filter(Session::canWriteAsks).toList(),
+          Session::unaskedRows,
+          Session::writeAsks);
+    }
     long dueMs = Math.min(turnMs, transport.flush(nowMs, nowMs));
     for (int peer = holding.nextSetBit(0); peer >= 0; peer = holding.nextSetBit(peer + 1)) {
       dueMs = Math.min(dueMs, with(peer).channel.dueMs());
@@ -286,7 +341,8 @@ public final class Sessions implements Peers {
       return node;
     }
     int ofKey = routerOf(keyHigh, layout);
-    if (with(ofKey).channel.guessesKeys()) {
+    Session session = sessions[ofKey]; // It makes none, since several workers may be here.
+    if (session != null && session.channel.guessesKeys()) {
       return ofKey;
     }
     int ofAHub = Math.max(1, lanes);
@@ -318,7 +374,9 @@ public final class Sessions implements Peers {
 
   @Override
   public Inquiry ask(int participant, Obligations batch, Listener listener) {
-    if (turns.areOver() || host.isUrgent(batch)) {
+    if (heldCalls.isHolding()) {
+      return heldCalls.hold(() -> ask(participant, batch, listener));
+    } else if (turns.areOver() || host.isUrgent(batch)) {
       batch.setUrgent();
     } else if (turns.hasStalled(nowMs)) {
       batch.setOverdue();
@@ -373,7 +431,7 @@ public final class Sessions implements Peers {
       sendWithin(
           asked.peer, batch.isOverdue() ? 0 : waitMs, batch.size(), session -> session.ask(asked));
     }
-    return () -> cancel(asked);
+    return () -> heldCalls.make(() -> cancel(asked));
   }
 
   /** Asks the nodes of a silent hub directly, until it is back. */
@@ -473,6 +531,11 @@ public final class Sessions implements Peers {
 
   @Override
   public boolean hasCredit(int participant) {
+    if (heldCalls.isHolding()) {
+      throw new IllegalStateException("The settler is using the credit");
+    } else if (parallelism.isOn()) {
+      with(participant).writeAsks(); // Only bytes use up credit.
+    }
     return with(participant).hasCredit();
   }
 
@@ -480,7 +543,7 @@ public final class Sessions implements Peers {
     Session session = sessions[peer];
     if (session == null) {
       var channel = new Channel(layout, self, peer, fingerprints, vocabularies);
-      session = new Session(peer, layout.isHub(peer), channel, meter);
+      session = new Session(peer, layout.isHub(peer), channel, meter, parallelism);
       sessions[peer] = session;
     }
     return session;
@@ -757,12 +820,18 @@ public final class Sessions implements Peers {
   private final class Streams implements Transport.Listener {
     @Override
     public boolean deliver(int peer, byte[] message) {
-      if (!host.hasRoom()) {
+      if (!host.hasRoom() || isFullOfUndecoded()) {
         return false;
       }
       with(peer).heardAtMs = nowMs;
       with(peer).channel.receive(message);
-      read(peer);
+      if (parallelism.isOn()) {
+        holding.set(peer);
+        with(peer).undecodedBytes += message.length;
+        undecodedBytes += message.length;
+      } else {
+        read(peer);
+      }
       return true;
     }
 

@@ -13,6 +13,8 @@ import obligo.engine.owner.Awaited;
 import obligo.engine.owner.InstanceRoom;
 import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.SlowLanes;
+import obligo.engine.parallel.Parallelism;
+import obligo.engine.parallel.Workers;
 import obligo.engine.rules.PlanCache;
 import obligo.engine.rules.Plans;
 import obligo.language.Rulebook;
@@ -71,7 +73,8 @@ class LivePathTest {
               lanes,
               new InstanceRoom(() -> 1L << 30),
               facts,
-              new Evaluator());
+              new Evaluator(),
+              new Parallelism(Workers.NONE));
       live = new LivePath(context, this, 128, 1024);
     }
 
@@ -86,7 +89,7 @@ class LivePathTest {
           all.add(entry, slot, declared.rule(entry, slot));
         }
       }
-      live.open(List.of(all), 0);
+      live.open(List.of(List.of(all)), 0);
     }
 
     /** Answers for a participant's first row, with a match at b in each of these epochs. */

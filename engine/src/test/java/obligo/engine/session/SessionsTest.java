@@ -8,6 +8,8 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import obligo.engine.parallel.Parallelism;
+import obligo.engine.parallel.Workers;
 import obligo.model.Epochs;
 import obligo.model.Layout;
 import obligo.planner.Need;
@@ -163,6 +165,45 @@ class SessionsTest {
     answer(NODE, Epochs.FOREVER);
     restart(NODE);
     assertThat(parties.get(NODE).replies).isEmpty();
+  }
+
+  @Test
+  void whatAnOwnerAsksAndCancelsBesideItsSettlerHappensAfterwardsInOrder() {
+    Sessions asker = parties.getFirst().sessions;
+    Peers.Inquiry earlier = asker.ask(NODE, batchOf(1), new Recorder());
+    run();
+    asker.runBeside(
+        () -> 0,
+        () -> {
+          earlier.cancel();
+          asker.ask(NODE, batchOf(2), new Recorder()).cancel();
+          var _ = asker.ask(NODE, batchOf(3), new Recorder());
+          return 0;
+        });
+    run();
+    var replies = parties.get(NODE).replies;
+    assertThat(replies.getFirst().isCancelled()).isTrue();
+    assertThat(replies)
+        .filteredOn(reply -> !reply.isCancelled())
+        .containsExactly(replies.getLast());
+  }
+
+  @Test
+  void aFloodOfMessagesIsReadWholeAndInOrderUpToAMalformedOne() {
+    Sessions asker = parties.getFirst().sessions;
+    ask(NODE, 1);
+    for (long batch : new long[] {1, 2, 3, 4, 5, 6, 6, 7}) {
+      var large = new Obligations(new int[] {NODE});
+      var question = new Question(new QueryName(1, 2), Need.ANY);
+      new SplittableRandom(batch)
+          .longs(5_000)
+          .forEach(key -> large.add(question, key, key, Values.NONE, 0, 30));
+      asker.send(NODE, new Frame.Ask(batch, batch, large));
+      var _ = asker.flush();
+    }
+    run(500);
+    assertThat(parties.get(NODE).resumedAfter).containsExactly(-1L, 1L, 2L, 3L, 4L, 5L, 6L);
+    assertThat(parties.get(NODE).sessions.transport().spoiled()).containsOnlyKeys(0);
   }
 
   @Test
@@ -386,6 +427,10 @@ class SessionsTest {
     return inquiry;
   }
 
+  Workers workers() {
+    return Workers.NONE;
+  }
+
   private void forward(int rows) {
     var _ = parties.get(FAR_HUB).sessions.forward(NODE, batchOf(rows), new Recorder());
     run();
@@ -465,6 +510,9 @@ class SessionsTest {
           };
       sessions =
           new Sessions(LAYOUT, self, wire, this, new Fingerprints(Fingerprints.ADAPTIVE), this);
+      var parallelism = new Parallelism(LAYOUT.isHub(self) ? Workers.NONE : workers());
+      parallelism.beginStep(0, nowMs);
+      sessions.useWorkers(parallelism);
       sessions.transport().open(fencingToken, nowMs);
     }
 

@@ -98,8 +98,9 @@ final class GapJournal implements SavedEpochs {
     return isClosed;
   }
 
+  /** The copy takes one reader at a time. */
   @Override
-  public Batch read(long epoch) {
+  public synchronized Batch read(long epoch) {
     if (epoch >= gapFrom()) {
       return gap(epoch, 0, next - 1);
     }

@@ -57,7 +57,11 @@ final class NodeMonitors {
     var durability = Durability.usual(stores.apply(inbox), scratch, isReplicated);
     var made =
         new NodeMonitor(
-            replica.context(term, replica.cluster.rulebook()), journal, durability, wire);
+            replica.context(term, replica.cluster.rulebook()),
+            journal,
+            durability,
+            wire,
+            WorkerThreads.OF_THE_PROCESS);
     standing = Optional.empty();
     store = Optional.of(durability.store());
     pressure = made.pressureIn(replica.heap);

@@ -36,6 +36,12 @@ public final class StudyOptions {
   Strain strain = Strain.NONE;
 
   @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "With a workload: how many cores a busy node can use. Default: 1.")
+  int threads = 1;
+
+  @Option(
       names = "--cores",
       paramLabel = "N",
       description = "With a workload: each monitor's speed, such as 0.5 or Infinity. Default: 1.")
@@ -86,13 +92,14 @@ public final class StudyOptions {
 
   /** Runs the study, prints its results and returns the exit status. */
   public int run(Sizing sizing, Settings settings) throws IOException {
-    if (!(cores > 0 && linkMbits > 0)) {
-      throw new BadInput("--cores and --link-mbits must be more than 0");
+    if (!(cores > 0 && linkMbits > 0 && threads > 0)) {
+      throw new BadInput("--cores, --threads and --link-mbits must be more than 0");
     }
     if (report != null) {
       Report.requireWritable(report);
     }
-    Capacity capacity = Capacity.MEASURED.withCores(cores).withLinkMbits(linkMbits);
+    Capacity capacity =
+        Capacity.MEASURED.withCores(cores).withLinkMbits(linkMbits).withThreads(threads);
     var study =
         new TrafficStudy(settings, capacity, disks, Optional.ofNullable(kind).map(this::plan));
     long startNanos = System.nanoTime();

@@ -68,7 +68,8 @@ final class CrampedRun {
             new VirtualCluster.Plan(
                 workload.rules(), layout, Tuning.DEFAULT, seed, /* parallel= */ false),
             time,
-            new Network(sites, Weather.CALM, budget, Capacity.UNLIMITED, dice),
+            new Network(sites, Weather.CALM, budget, Capacity.UNLIMITED, dice)
+                .with(Network.workersFor(seed)),
             (rule, node, epoch, index, verdict, _) ->
                 audit(new Instance(rule, node, epoch, index), verdict));
 

@@ -135,7 +135,8 @@ final class HostileRun {
         new VirtualCluster(
             new VirtualCluster.Plan(rules, layout, Tuning.DEFAULT, seed, /* parallel= */ false),
             time,
-            new Network(new Sites(sites), Weather.CALM, budget, CAPACITY, dice),
+            new Network(new Sites(sites), Weather.CALM, budget, CAPACITY, dice)
+                .with(Network.workersFor(seed)),
             (rule, node, epoch, index, verdict, evidence) ->
                 audit(new Instance(rule, node, epoch, index), verdict, evidence));
   }

@@ -9,10 +9,12 @@ import java.util.function.LongConsumer;
 import obligo.backtest.Budget;
 import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
+import obligo.backtest.VirtualWorkers;
 import obligo.cli.traffic.Sites;
 import obligo.engine.LaneHost;
 import obligo.engine.catchup.CatchUpLimits;
 import obligo.engine.durable.rows.Durability;
+import obligo.engine.parallel.Workers;
 import obligo.engine.session.SessionMeter;
 import obligo.formats.ByteReader;
 import obligo.state.MemoryScratch;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The links, disks and clocks of a simulated cluster that is spread over sites. */
 final class Network implements Conditions {
+  /** Earlier seeds run as they did before nodes had workers. */
+  static final long FIRST_SEED_WITH_WORKERS = 10_000_000_000L;
+
   private static final int STRAGGLER_MS = 8_000;
   private static final int LANES_LAST_MS = 3_000;
   private static final int CONTROL_LOG = -1;
@@ -47,6 +52,7 @@ final class Network implements Conditions {
   private @Nullable CatchUpLimits catchUpLimits;
   private int scratches;
   private OptionalLong seedOfLanes = OptionalLong.empty();
+  private Workers workers = Workers.NONE;
 
   Network(Sites sites, Weather weather, Budget budget, Capacity capacity, Dice dice) {
     this.budget = budget;
@@ -111,7 +117,21 @@ final class Network implements Conditions {
     return capacity;
   }
 
-  /** Every run tries monitors with one hand and with several. */
+  /** Random traces are small, so these workers help however little there is to do. */
+  static Workers workersFor(long seed) {
+    return seed < FIRST_SEED_WITH_WORKERS ? Workers.NONE : new VirtualWorkers(4, 0);
+  }
+
+  Network with(Workers ofEachNode) {
+    workers = ofEachNode;
+    return this;
+  }
+
+  @Override
+  public Workers workersOf(Address seat) {
+    return workers;
+  }
+
   @Override
   public void carry(Address from, Address to, byte[] packet, LongConsumer arriveAfterMs) {
     if (isCut(from.participant(), to.participant()) || dice.chance(weather.loss())) {

@@ -10,6 +10,7 @@ import obligo.backtest.Capacity;
 import obligo.backtest.Completion;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
+import obligo.engine.parallel.Workers;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.model.Batch;
@@ -68,6 +69,7 @@ final class Run {
             trouble.weather().skew().isNone() ? Capacity.UNLIMITED : METERED,
             new Dice(trouble.seed() + 2));
     network.varyTheStores(new Dice(~trouble.seed()));
+    with(Network.workersFor(trouble.seed()));
     this.cluster =
         new VirtualCluster(
             new VirtualCluster.Plan(
@@ -106,6 +108,10 @@ final class Run {
   Run with(Patience other) {
     patience = other;
     return this;
+  }
+
+  void with(Workers ofEachNode) {
+    var _ = network.with(ofEachNode);
   }
 
   /** In place of an empty cluster's start. It must give every participant a leader. */
