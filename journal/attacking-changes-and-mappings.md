@@ -25,6 +25,29 @@ The rules in force rest on writers who fit both settings until `apply` returns. 
 have gone on. It now waits until every node has gone over.
 
 **A wrong guess.** Pausing the node's processes during the `apply` showed nothing: they went over as they woke. It took dropped packets.
+With the same cut, the rule is now refused until the node is back, and all 228 of its instances were `met`.
+
+## What held
+
+| tried | seen |
+| --- | --- |
+| Several events from each record, packed and sent again, with ids at one node and an exact writer at the other. Each leader was killed | 34,137 and 32,510 events were sent, and just as many saved. No instance had two verdicts |
+| `"bad": "gap"` at that exact writer, with wrong fields and cut lines | all 11 were counted, and no post was refused |
+| `backtest` on the same records | it agreed with all 61,924 `met` and `broken`. The cluster's 3,597 `undecided` lay around a stall of the writers and the refused posts below, which no file shows |
+| gzip: a bomb of 1 GiB, a cut body, no trailer, junk after it, and twice packed | status 413 or 400 at once |
+| local times that come twice or never, and an `each` that finds no list | status 400, which says why |
+| `--start now` with look-backs of 90 days on a journal that had dropped the first payments, then paid again. Its leader was killed | all 213 were `undecided`. Before the trim, the same run gave the right `broken` and `met` |
+| the same with instances that stay open for two hours | those that only the dropped time could have met stayed open, and those that it could have broken were `undecided` |
+| an added node with a source, a further change, and `restore --without-later-rules` | the source went back with the rules, and took another change |
+| every log's folders deleted, and `accept-loss` | rules and sources went back to the first version together, and the same `apply` brought them back |
+
+## Left open
+
+- A post of 700,000 empty gzip members (14 MB) takes 0.8 s of processor time to unpack. On crowded cores its answer took 22 s, and once
+  over 30 s. It was not found out whether the crowding explains all of that.
+- By reading only: a process with an empty disk that has never reached the control log takes a journal's note for one of another history.
+  If it leads, and its partition has not heard of that version either, it would go back to the old settings until it hears.
+- Not tried: a lost site with an added source, and a topic that is added on several machines.
 
 ## The simulator's allowance for missing history
 
