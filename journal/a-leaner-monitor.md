@@ -20,6 +20,16 @@ The times are the thread's own. Before is `5e2e19f4`, and after is that with the
 The machine was overloaded, and equal runs on two cores differed by 30%. **So both runs of a pair shared one core at the same time**, and then runs that should be equal differed by about 1%. That inflates both, so only ratios count.
 With both compilers these runs are too short for the compiler to finish, and differences under 8% mean nothing there.
 
+On a second machine of 32 cores the two commits took turns at `bench-engine --nodes 12 --rules 5000 --warmup-seconds 12 --seconds 8`, with 36,000 events a second on the quick compiler and 72,000 on both. Its host was busy too.
+No verdict was wrong. **Only the medians for sums lie outside the earlier ranges.**
+
+| monitors' µs an event: the median of three, and their range | before | after |
+| --- | --- | --- |
+| `meridian-money`, quick compiler | 36.9 (27.8 to 50.4) | 17.8 (14.6 to 24.4) |
+| the same, both compilers | 12.4 (9.8 to 17.2) | 7.6 (6.8 to 10.2) |
+| `meridian`, quick compiler | 9.3 (8.0 to 13.9) | 9.0 (9.0 to 12.7) |
+| the same, both compilers | 4.2 (3.3 to 6.9) | 4.5 (4.0 to 6.2) |
+
 ## Each change by itself
 
 All on the quick compiler.
@@ -31,7 +41,7 @@ All on the quick compiler.
 | Steps know their binders, and copy their table only when they add to it | the same | not measured apart; the jobs went from 11.6% of the time to 11.0% |
 | **A `Balance`:** a linear comparison of sums is a row of whole numbers | the same | 15%, and 16% with both compilers; 5,539 bytes to 3,301 |
 | The coders count bits by table, comparison and multiplication, and move four plain bytes | `orders`, `ads` | 4% and 4.5%; nothing with both compilers |
-| An idle step makes no streams in the durable path; a met instance looks at the doubts once less; due epochs are hashed and then sorted | all four | 2% to 3.5%, measured together with the last two failures below |
+| An idle step makes no streams in the durable path; a met instance looks at the doubts once less; due epochs are hashed and then sorted | all four | 2% to 3.5%, measured together with the table of texts and the sizing of matches, which gave nothing |
 
 A balance only ever says "met", and only where the evaluator would say the same with the same due epoch. A negative one, a gap or an overflow goes to the evaluator. `LivePathTest` compares the two after every answer.
 
