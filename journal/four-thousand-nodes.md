@@ -92,3 +92,8 @@ With a site away `status` has 51 lines: it names machines, not their processes, 
 4. **The fixed cost of a process.** A quarter of a core is mostly spent however few the events, so 4,000 need a thousand cores.
 5. **The busiest region.** At 8,000,000 events a second it has 108,000, and its monitor was charged 0.8 to 0.9 cores.
 6. **Files.** The deployment has 1.4 MB, every process holds it, and the API takes at most 4 MiB of it, which is 11,000 nodes. A backup, `lose-site` and `accept-loss` connect to every process.
+
+## On real machines
+
+The simulator could not hold 4,000 nodes at 2,000 events a second, and has no links, relays or starts. **Do 4,120 real processes start and give every verdict, also while machines die, and how much do bytes, messages and processor time for an event grow from 400 nodes?**
+At three processes to a core, which is the most that still warms up, that takes 176 machines of eight cores, and 22 for the drivers. The 400 nodes get a tenth of that.
