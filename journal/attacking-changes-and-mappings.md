@@ -46,7 +46,7 @@ With the same cut, the rule is now refused until the node is back, and all 228 o
 - A post of 700,000 empty gzip members (14 MB) takes 0.8 s of processor time to unpack. On crowded cores its answer took 22 s, and once
   over 30 s. It was not found out whether the crowding explains all of that.
 - By reading only: a process with an empty disk that has never reached the control log takes a journal's note for one of another history.
-  If it leads, and its partition has not heard of that version either, it would go back to the old settings until it hears.
+  If it leads, and its partition has not heard of that version either, it would have gone back to the old settings until it heard. It now waits, but no test stages that.
 - Not tried: a lost site with an added source, and a topic that is added on several machines.
 
 ## The simulator's allowance for missing history

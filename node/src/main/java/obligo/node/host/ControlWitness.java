@@ -132,6 +132,11 @@ public final class ControlWitness implements AutoCloseable {
     return Optional.of(haltReason).filter(reason -> !reason.isEmpty());
   }
 
+  /** If not, as with an empty disk, its {@link #incarnation} says nothing. */
+  boolean hasSeenTheLog() {
+    return !seen.equals(ControlPosition.NONE);
+  }
+
   long incarnation() {
     return seen.incarnation();
   }

@@ -80,6 +80,11 @@ record SourceTerms(
     return (witness == null ? 0 : witness.incarnation()) ^ settings.incarnation().hashCode();
   }
 
+  private boolean knowsItsHistory() {
+    ControlWitness witness = replica.witness;
+    return witness != null && witness.hasSeenTheLog();
+  }
+
   private OriginCalls origins() {
     var peers = new ArrayList<>(replica.cluster.seats().of(replica.address.participant()));
     List<String> pair = pairAmong(peers);
@@ -155,6 +160,7 @@ record SourceTerms(
     public boolean mustWaitFor(SourceSettings.Note noted) {
       return noted.version() > own.version()
           && (noted.history() == history()
+              || !knowsItsHistory()
               || !replica.knowsTheRules()
               || replica
                   .sourceSettings()
