@@ -43,9 +43,12 @@ final class VerdictLines {
         throw Problem.gone(reason);
       } else if (frame instanceof VerdictFrame.Missing missing) {
         if (subscription.isCutOff()) {
+          for (VerdictFrame.Missing each : subscription.allAsMissing()) {
+            write(each);
+          }
           throw Problem.unavailable(missing.reason());
         }
-        write(Problem.unavailable(missing.reason()).json(Map.of("partition", missing.partition())));
+        write(missing);
       } else if (frame instanceof VerdictFrame.Version version) {
         versions.add(version);
       } else if (frame instanceof VerdictFrame.Verdicts verdicts) {
@@ -58,6 +61,10 @@ final class VerdictLines {
       probeIfIdle();
     }
     lines.flush();
+  }
+
+  private void write(VerdictFrame.Missing missing) throws IOException {
+    write(Problem.unavailable(missing.reason()).json(Map.of("partition", missing.partition())));
   }
 
   private void write(String json) throws IOException {

@@ -161,6 +161,11 @@ public final class Subscription implements AutoCloseable {
     return silences.areAllSilent();
   }
 
+  /** What to tell a read that is cut off of each of its partitions, in order. */
+  public List<VerdictFrame.Missing> allAsMissing() {
+    return tails.stream().map(Tail::missing).toList();
+  }
+
   /**
    * Has the subscriber, who knows so many nodes, told of further ones before any more verdicts. An
    * event can name an added node, and be judged, before its partition has the version that adds it.

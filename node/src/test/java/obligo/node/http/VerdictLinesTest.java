@@ -80,7 +80,10 @@ class VerdictLinesTest {
     follow(1, REFUSING);
 
     assertThatThrownBy(this::send).hasMessageContaining("no leader within reach");
-    assertThat(out.size()).isZero();
+    assertThat(out.toString(UTF_8).lines())
+        .satisfiesExactly(
+            line -> assertThat(line).contains("\"status\":503", "\"partition\":0"),
+            line -> assertThat(line).contains("\"status\":503", "\"partition\":1"));
   }
 
   @Test
