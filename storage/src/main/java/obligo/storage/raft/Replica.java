@@ -163,16 +163,22 @@ public final class Replica implements AutoCloseable {
    * there was nothing to do, and otherwise once the other leads, unless it is interrupted.
    */
   public boolean retire() throws InterruptedException {
-    boolean handsOver = supervisor.retire();
+    boolean handsOver = lookForAnHeir(0);
     // A follower of a busy leader is often a few entries short of being fit.
-    for (int look = 0; look < LOOKS_FOR_AN_HEIR && !handsOver && leaderTerm().isPresent(); look++) {
+    for (int look = 1; look <= LOOKS_FOR_AN_HEIR && !handsOver && leaderTerm().isPresent(); look++) {
       Thread.sleep(RETIRING_POLL_MS);
-      handsOver = supervisor.retire();
+      handsOver = lookForAnHeir(look);
     }
     while (handsOver && !followsAnother()) {
       Thread.sleep(RETIRING_POLL_MS);
     }
     return handsOver;
+  }
+
+  /** At first only a warm one will do, so that it is not passed over for a moment's lag. */
+  private boolean lookForAnHeir(int look) {
+    boolean isChoosy = look < LOOKS_FOR_AN_HEIR / 2 && leaderTerm().isPresent();
+    return isChoosy ? supervisor.retireForAWarmOne() : supervisor.retire();
   }
 
   private boolean followsAnother() {

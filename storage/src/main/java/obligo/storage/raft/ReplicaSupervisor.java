@@ -116,6 +116,15 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
     return member().filter(succession::handToAnyFit).isPresent();
   }
 
+  /** The same, but only for an heir that is warm and has room. */
+  boolean retireForAWarmOne() {
+    boolean handsOver = member().filter(succession::handToAWarmOne).isPresent();
+    if (handsOver) {
+      isLeaving = true;
+    }
+    return handsOver;
+  }
+
   /** A follower is fetching the snapshot. Nothing else reads it while the replica runs. */
   void checkSnapshotSoon() {
     isSnapshotWanted.set(true);

@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import obligo.storage.ReplicaStatus.Phase;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,8 +75,15 @@ final class Succession {
 
   /** Returns whether a handover has begun. A seat that is warm and has room comes first. */
   boolean handToAnyFit(Member member) {
-    return Stream.<Predicate<Pulse>>of(heir -> heir.isWarm() && heir.hasRoom(), _ -> true)
-        .anyMatch(willDo -> peers.others().stream().anyMatch(it -> handTo(member, it, 0, willDo)));
+    return handToAWarmOne(member) || handToAny(member, _ -> true);
+  }
+
+  boolean handToAWarmOne(Member member) {
+    return handToAny(member, heir -> heir.isWarm() && heir.hasRoom());
+  }
+
+  private boolean handToAny(Member member, Predicate<Pulse> willDo) {
+    return peers.others().stream().anyMatch(it -> handTo(member, it, 0, willDo));
   }
 
   /**
