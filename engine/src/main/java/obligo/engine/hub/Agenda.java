@@ -143,7 +143,7 @@ final class Agenda {
   /** Has the round wait if the node can reply at once. Returns what is to run when it does. */
   Runnable expectReply(int node, long firstEpoch) {
     boolean isEarly = present.newest() >= 0 && firstEpoch > present.newest();
-    return isEarly || rounds.isLate(node) ? () -> {} : rounds.awaitReply();
+    return isEarly || rounds.isLate(node) ? rounds.allowReply() : rounds.awaitReply();
   }
 
   void wake(Group group) {

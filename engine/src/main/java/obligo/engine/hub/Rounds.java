@@ -28,6 +28,9 @@ final class Rounds {
   /** A round trip between sites, and some time to work. */
   static final long REPLY_MS = 60;
 
+  /** A relayed round trip between sites. What comes later has waited for its node's next turn. */
+  private static final long PROMPT_MS = 125;
+
   /** While a rule with several steps is being served, this takes the place of both. */
   private static final long HURRIED_MS = 10;
 
@@ -59,6 +62,12 @@ final class Rounds {
   /** Whether a reply has missed its round, so that some owners have waited long enough. */
   private boolean hasLateReply;
 
+  /** Whether a reply came before this round asked, and so must not wait for its replies too. */
+  private boolean owesLateReply;
+
+  /** If it is no later than this, a reply that has just come unawaited was prompt. */
+  private long promptByMs = Long.MIN_VALUE;
+
   private boolean hasStraggler;
   private long nextStragglerMs = Long.MIN_VALUE;
 
@@ -74,6 +83,8 @@ final class Rounds {
    */
   Act advance(long timeMs, long newsAtMs, Peers peers) {
     nowMs = timeMs;
+    owesLateReply |= answerAtMs == NEVER && nowMs <= promptByMs;
+    promptByMs = Long.MIN_VALUE;
     boolean mustHurry = hasStraggler && nowMs >= nextStragglerMs && !isHurried();
     hasStraggler = false;
     if (mustHurry) {
@@ -83,11 +94,13 @@ final class Rounds {
       return Act.ANSWER;
     }
     if (answerAtMs != NEVER) {
-      if (awaitedReplies > 0 && nowMs < answerAtMs) {
+      boolean isOver = awaitedReplies == 0 || nowMs >= answerAtMs;
+      if (!isOver && !owesLateReply) {
         return Act.WAIT;
       }
-      answerAtMs = NEVER;
+      answerAtMs = isOver ? NEVER : answerAtMs;
       hasLateReply = false;
+      owesLateReply = false;
       return Act.ANSWER;
     }
     boolean isMoreComing = peers.isMoreComing();
@@ -100,6 +113,7 @@ final class Rounds {
     if (askAtMs != NEVER && (isHurried() || hasLateReply)) {
       askAtMs = Math.min(askAtMs, nowMs + HURRIED_MS);
       askByMs = askAtMs;
+      owesLateReply |= hasLateReply && !isHurried();
       hasLateReply = false;
     }
     if (askAtMs != NEVER && nowMs < askAtMs && peers.haveAllSpokenSince(sinceMs)) {
@@ -136,6 +150,12 @@ final class Rounds {
       awaitedReplies -= isInTime ? 1 : 0;
       hasLateReply |= !isInTime;
     };
+  }
+
+  /** The same for a reply that the round does not wait for, but that may come at once. */
+  Runnable allowReply() {
+    long byMs = nowMs + PROMPT_MS;
+    return () -> promptByMs = Math.max(promptByMs, byMs);
   }
 
   /** Notes an answer that owners have waited for since an earlier round. */

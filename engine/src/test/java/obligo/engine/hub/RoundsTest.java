@@ -43,6 +43,41 @@ class RoundsTest {
     assertThat(advance(1)).isEqualTo(Act.WAIT);
   }
 
+  @Test
+  void aLateReplyDoesNotWaitForTheRepliesOfTheRoundThatItHurried() {
+    agenda.rounds().noteLateReply();
+    assertThat(advance(0)).isEqualTo(Act.WAIT);
+    assertThat(advance(10)).isEqualTo(Act.ASK);
+    Runnable reply = agenda.rounds().awaitReply();
+
+    assertThat(advance(10)).isEqualTo(Act.ANSWER);
+    assertThat(advance(10)).isEqualTo(Act.WAIT);
+    reply.run();
+    assertThat(advance(30)).isEqualTo(Act.ANSWER);
+  }
+
+  @Test
+  void norDoesAPromptReplyThatNobodyWaitedFor() {
+    agenda.noteEpoch(0, 3);
+    agenda.expectReply(1, 4).run();
+    assertThat(advance(0)).isEqualTo(Act.WAIT);
+    assertThat(advance(Rounds.GATHER_MS)).isEqualTo(Act.ASK);
+    var _ = agenda.rounds().awaitReply();
+
+    assertThat(advance(Rounds.GATHER_MS)).isEqualTo(Act.ANSWER);
+    assertThat(advance(Rounds.GATHER_MS)).isEqualTo(Act.WAIT);
+  }
+
+  @Test
+  void butOneThatComesWithItsNodesNextTurnCostsNoFurtherAnswers() {
+    agenda.noteEpoch(0, 3);
+    agenda.expectReply(1, 4).run();
+    assertThat(advance(155)).isEqualTo(Act.ASK);
+    var _ = agenda.rounds().awaitReply();
+
+    assertThat(advance(155)).isEqualTo(Act.WAIT);
+  }
+
   private Act advance(long nowMs) {
     return agenda.rounds().advance(nowMs, 0, NOBODY);
   }
