@@ -98,6 +98,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Flat codecs for the new core](flat-codecs-of-the-new-core.md)
 - [Short keys in the new core](short-keys-in-the-new-core.md)
 - [Rounds, thin flows and coverage in the new core](rounds-and-thin-flows.md)
+- [A late reply that waited behind a new round](a-late-reply-behind-a-new-round.md)
 - [When nodes write records, and write to each other](when-nodes-write.md)
 
 ## Deadlines of days

@@ -165,7 +165,9 @@ public final class Replica implements AutoCloseable {
   public boolean retire() throws InterruptedException {
     boolean handsOver = lookForAnHeir(0);
     // A follower of a busy leader is often a few entries short of being fit.
-    for (int look = 1; look <= LOOKS_FOR_AN_HEIR && !handsOver && leaderTerm().isPresent(); look++) {
+    for (int look = 1;
+        look <= LOOKS_FOR_AN_HEIR && !handsOver && leaderTerm().isPresent();
+        look++) {
       Thread.sleep(RETIRING_POLL_MS);
       handsOver = lookForAnHeir(look);
     }
