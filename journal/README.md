@@ -178,6 +178,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Attacking totals, the gate and a hub's laggards](attacking-totals-the-gate-and-laggards.md)
 - [Relaying between hubs](relaying-between-hubs.md)
 - [Lanes of a hub](lanes-of-a-hub.md)
+- [Attacking lanes, workers and leaner replication](attacking-lanes-and-workers.md)
 - [The owner that seemed stuck](the-owner-that-seemed-stuck.md)
 - [Late verdicts with nothing failing](late-in-the-simulator.md)
 - [Generating Meridian, and judging it at five million verdicts a second](synthetic-workload.md)

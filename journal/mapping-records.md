@@ -39,7 +39,7 @@ A bad record with a time sets the flag that an epoch's part already had for late
 | --- | --- | --- |
 | `crash`, over HTTP | 91,797 | Every promise held. The oracle had assumed that sources leave no gaps, and first refused every `undecided`. With `--mapped` it now demands those that the gaps cause, and the same record was judged again. |
 | `amend-sources`, exact writers | 46,208 | Every promise held. |
-| `kafka`, seed 126218 | 119,495 | **Failed on time.** No verdict was wrong, missing or repeated. But while a log leader was paused, verdicts came up to about 6 s after they were due: `back-in-time` 100 times, and `others-keep-coming` 33. The cores were over 90% busy before and after. It has not been run on idle cores, so the cause is not known. |
+| `kafka`, seed 126218 | 119,495 | **Failed on time.** No verdict was wrong, missing or repeated. But while a log leader was paused, verdicts came up to about 6 s after they were due: `back-in-time` 100 times, and `others-keep-coming` 33. The cores were over 90% busy before and after. [The cause](attacking-lanes-and-workers.md#a-paused-leader-of-the-control-log-held-sources-up-twice) was found later. |
 
 ## What a JSON record costs
 

@@ -12,6 +12,14 @@ Found by a model that tested clients and Kafka.
 
 **Cost.** Such an `apply` must wait for the source's seals, and gets status 503 while that source is away.
 
+## Still open
+
+`apply` checks only what has been passed over so far. After the commit, a process goes on passing records over on its last word from the control log: for up to about a second, or 4 s if it is cut off. If one change declares an event and adds a rule that it triggers, the rule starts about 5 s after the last sealed epoch, and so can cover those records.
+
+A model showed it on real processes, with a lateness of 10 s and no fault. It posted the first 20 records of the new type from the moment of the commit. Three were answered with `passed_over: 1`, seven seconds after the rule's start, and the rule gave 17 verdicts. No test in the project shows it.
+
+**Way round.** Apply the declaration first and the rule afterwards, or send the new event only once the change is answered.
+
 ## restore-rules, since fixed
 
 A change that is applied again after a restore starts at another epoch. So events after the backup can be judged by other rules than before, or by none. `BackupTest.aChangeThatIsAppliedAgainGivesTheSameVerdicts` was marked for it: the change started at epoch 150, and after the restore at epoch 1.
