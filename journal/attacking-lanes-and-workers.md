@@ -4,7 +4,7 @@ A model that wrote none of them attacked [hubs' lanes](lanes-of-a-hub.md), [a no
 
 ## Runs
 
-All had real processes on four cores of an overloaded machine. The build had those three changes as they stood just before they landed, and a trial patch: `Workers.USUAL_LEAST_WORK` was 0, so that even a quiet node used its workers, and the tasks that ran on other threads were counted. The logs showed 256 to over 4,096 such tasks at each node that was looked at.
+All had real processes on four cores of an overloaded machine. The build had early forms of all three, though the changes to replication were not kept. It also had a trial patch: `Workers.USUAL_LEAST_WORK` was 0, so that even a quiet node used its workers, and the tasks that ran on other threads were counted. The logs showed 256 to over 4,096 such tasks at each node that was looked at.
 An added operator kept setting the lanes to 0, 1, 2 or 4.
 
 | run | lanes set; started | instances | result |
