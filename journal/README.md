@@ -220,6 +220,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Reviewing the checks](reviewing-the-checks.md)
 - [Where the new core's time goes at full size](the-new-cores-time-at-full-size.md)
 - [A leaner monitor](a-leaner-monitor.md)
+- [Attacking workers and balances](attacking-workers-and-balances.md)
 
 ## How each mechanism works
 
