@@ -24,3 +24,7 @@ Only a quarter of the seeds put owner and settler under different hubs. Of 51 fr
 
 - An owner whose room runs short parks 64 epochs sooner from then on, so it parks many instances in one step: 3,000 here, in 49 ms. That is now within the promise.
 - A longer wait for relayed replies would make fewer of them late, but would delay every answer of a hub with a slow node. We did not try it.
+
+## An older bug that the new timing showed
+
+Seed 5 of `language_changing`, which `WholeLanguageTest` runs, then left two stored instances with no verdict for ever. Each awaited only a step, and was to be judged again when a keeper answered for that. But folding it, just after that judgement, dropped the step, and so nothing woke it. An instance whose folding drops a step is now judged again at once.

@@ -98,11 +98,18 @@ final class Judge {
     if (decision == null && !isInDoubt(instance)) {
       decision = decide(instance, stepOf);
     }
+    int stepsBefore = known.steps.size();
+    if (decision == null) {
+      foldIfLarge(instance, stepOf);
+    }
+    if (known.steps.size() < stepsBefore) {
+      // The answer for a step that has gone may be what was to have it judged again.
+      decision = decide(instance, stepOf);
+    }
     if (decision != null) {
       ownSteps.values().forEach(steps::end);
       steps.end(instance);
     } else {
-      foldIfLarge(instance, stepOf);
       write(instance, ownSteps.values());
     }
     return decision;
