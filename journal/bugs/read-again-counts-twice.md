@@ -34,10 +34,22 @@ By `"arrival"` a repeat has no time of its own, so every event of the outage tha
 **Tests.** `ReadAgainTest` has live and stored instances, groups, sums, running totals and a hub's rule. Its random cases compare 12 formulas with a run that loses nothing: in 60 seeds, with 14,400 instances, no `met` or `broken` differed. `CoverageTest` shows which events are marked, and `LostSiteTest.aRecordWithATimeInTheStandInsGapIsJudged` shows the mark after a real loss of a site.
 `RelocationTest.norIsItCountedAgainWhereItIsSaved` was expected to fail. Its batch now has the mark, as a source's would, and it expects the same verdict.
 
-**Cost.** Format level 10. An instance that [cannot move](../moving-late-matches.md#what-cannot-be-moved) a marked event is `undecided` if one more match could have given its verdict, even if the event is no repeat. Late events that an earlier release saved have no mark.
+**Cost.** Format level 10. An instance that [cannot move](../moving-late-matches.md#what-cannot-be-moved) a marked event is `undecided` if one more match could have given its verdict, even if the event is no repeat.
 
-## Still open: an event with no mark
+## What an earlier release saved
 
-A model that did not write the fix checked its tests. Both of `RelocationTest` now give a marked event. With the unmarked one that it had before, `aCaptureThatIsReadAgainAfterALostJournalIsNotMovedBesideItself` gets `broken`, where the partial fix gave `undecided`. Only an earlier release saves such an event. So an instance that is open both when its message is read again and at the upgrade can still count it twice.
+A model that did not write the fix checked its tests. Both of `RelocationTest` had been given a marked event. With the unmarked one that it had before, `aCaptureThatIsReadAgainAfterALostJournalIsNotMovedBesideItself` got `broken`, where the partial fix gave `undecided`. Earlier releases marked nothing, and the fix took that unknown for "no".
 
-**A way round.** After a lost site or a restore, upgrade only once the instances of that time that count or sum have their verdicts.
+Now each late event that an earlier release saved may be a repeat.
+
+- A journal's commands and snapshots have their own versions. A surviving copy marks the batches that it hands over.
+- The store's rows have none, and old commits are applied after the upgrade. So other nodes' late events, there and in checkpoints, now begin with an empty list, which no earlier level wrote.
+- A message that was lost before the upgrade may come again after it. So a source whose last entry is of an earlier version marks the late events from before it began.
+
+Turning the mark round, to say "known to be no repeat", would have been less code. But it changes the bytes of samples that are recorded already.
+
+**Tests.** `RelocationTest.norIfAnEarlierReleaseSavedItWithNoMark` has the old input as level 9's bytes. `GoldenJournalTest`, `LateGossipTest` and `SourceTermTest` have one point each.
+
+**Cost.** A count or sum that depends on a late event from before the upgrade can be `undecided`, though nothing was lost.
+
+**Limit.** By `"arrival"`, an earlier release could save a repeat as on time, as told above. Nothing that it saved tells that from a second event, so it counts as one.

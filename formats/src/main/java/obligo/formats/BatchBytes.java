@@ -178,7 +178,16 @@ public final class BatchBytes {
     return read(in, unused -> {});
   }
 
-  /** The same, telling {@code memory} of the heap that it takes. See {@link DecodedSize}. */
+  /** Reads one that is stored in a journal of that version. */
+  public Batch readFromJournal(int version, ByteReader in) {
+    Batch batch = read(in);
+    return DelayedEvents.marksRepeats(version) ? batch : batch.withPossibleRepeats();
+  }
+
+  /**
+   * The same as {@link #read(ByteReader)}, telling {@code memory} of the heap that it takes. See
+   * {@link DecodedSize}.
+   */
   Batch read(ByteReader in, LongConsumer memory) {
     int flags = in.readBelow(2 * (isStored ? HAS_REPEATS : CLOSE));
     if ((flags & END_BITS) >= ENDS.size()) {

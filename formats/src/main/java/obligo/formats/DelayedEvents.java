@@ -34,6 +34,8 @@ public final class DelayedEvents {
   /** Nor those from before level 10 this. */
   private static final long MAY_REPEAT = 1L << 32;
 
+  private static final int FIRST_JOURNAL_WITH_REPEATS = 11;
+
   private List<DelayedEvent> all = new ArrayList<>();
   private long bytes;
   private volatile long lastSaved = Long.MIN_VALUE;
@@ -137,6 +139,16 @@ public final class DelayedEvents {
         BatchBytes.writeWithLengths(event, out);
       }
     }
+  }
+
+  /** Whether that version of the journal says which late events may be repeats. If not, all may. */
+  public static boolean marksRepeats(int journalVersion) {
+    return journalVersion >= FIRST_JOURNAL_WITH_REPEATS;
+  }
+
+  /** Reads a stored list. If its writer marked no repeats, then each event may be one. */
+  public static List<DelayedEvent> readStored(boolean marksRepeats, ByteReader in) {
+    return read(in).stream().map(it -> marksRepeats ? it : it.asAPossibleRepeat()).toList();
   }
 
   public static List<DelayedEvent> read(ByteReader in) {

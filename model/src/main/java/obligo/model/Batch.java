@@ -86,6 +86,13 @@ public record Batch(
     return new Batch(epoch, offset, events, end, through, restate, close, more);
   }
 
+  /** The same, but each of its late events may be a repeat. */
+  public Batch withPossibleRepeats() {
+    var delays = marks.delays.stream().map(it -> new Delay(it.least, it.most, true)).toList();
+    var more = new Marks(delays, marks.firstTurn, marks.keepsStates, marks.bookmark);
+    return new Batch(epoch, offset, events, end, through, restate, close, more);
+  }
+
   /** How many of its first events may have happened before its epoch. */
   public int lateEvents() {
     return marks.delays.size();

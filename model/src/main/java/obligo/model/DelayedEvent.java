@@ -21,6 +21,10 @@ public record DelayedEvent(
     this(earliest, saved, event, false);
   }
 
+  public DelayedEvent asAPossibleRepeat() {
+    return new DelayedEvent(earliest, saved, event, isExact, true);
+  }
+
   /** The same with its event in another form, or with none. */
   public DelayedEvent with(@Nullable Event other) {
     return new DelayedEvent(earliest, saved, other, isExact && other != null, mayRepeat);

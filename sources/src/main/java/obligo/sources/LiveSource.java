@@ -329,11 +329,16 @@ public final class LiveSource {
 
   /** Its journal lacks records that it may have saved until now. See {@link ForgottenTime}. */
   public void noteForgottenRecords(long nowMs) {
-    state.forgotten.extendTo(Math.max(nowMs, sealedUntilMs()) + 1);
+    noteThatItMayHaveForgottenRecords(nowMs);
     if (state.source.isByArrival()) {
       // What is sent again has no time of its own, so only an outage can make it late.
       state.noteLoss(nowMs + state.hold.backoffMs(Long.MAX_VALUE));
     }
+  }
+
+  /** Marks late events from before now, and leaves no gap. An earlier release kept no such time. */
+  public void noteThatItMayHaveForgottenRecords(long nowMs) {
+    state.forgotten.extendTo(Math.max(nowMs, sealedUntilMs()) + 1);
   }
 
   /** An operator has said that its journal lacks what it may have saved until that time. */

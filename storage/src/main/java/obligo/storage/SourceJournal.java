@@ -44,6 +44,9 @@ public interface SourceJournal {
   /** Where the last {@link #saveSeal} ended, or 0. No later batch is a source's. */
   long sealedBefore();
 
+  /** False if the last post or seal is by a release that did not note which records it forgot. */
+  boolean marksRepeats();
+
   /** Why no more events should be saved for now, if that is so. */
   Optional<String> whyFull();
 

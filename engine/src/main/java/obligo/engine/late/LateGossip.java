@@ -1,5 +1,6 @@
 package obligo.engine.late;
 
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -26,11 +27,17 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * news = (head list)*        see {@link DelayedEvents}
  * head = node * 2, plus 1 if these are {@link UnsealedEvents}
+ * stored = (0 0)? news
  * </pre>
+ *
+ * Rows of the store have no version of their own. So from level 10, stored news begins with an
+ * empty list, which no earlier level wrote. Without that, each of its events may be a repeat.
  */
 final class LateGossip implements Gossip {
   /** So few cannot be joined into fewer. */
   private static final int LEAST_SHRUNK = 4;
+
+  private static final byte[] MARKS_REPEATS = {0, 0};
 
   private final int self;
   private final @Nullable SavedEpochs journal;
@@ -125,7 +132,24 @@ final class LateGossip implements Gossip {
 
   /** See {@link LateMatches#takeNews}. */
   byte[] takeNewsForASuccessor(Map<Integer, Long> toldThrough) {
-    return take(byNode, self, toldThrough).toByteArray();
+    ByteWriter news = take(byNode, self, toldThrough);
+    var out = new ByteWriter(0);
+    if (news.size() > 0) {
+      out.writeRaw(MARKS_REPEATS, 0, MARKS_REPEATS.length);
+      out.writeRaw(news);
+    }
+    return out.toByteArray();
+  }
+
+  /** Takes what {@link #takeNewsForASuccessor} gave, in this release or an earlier one. */
+  void inherit(byte[] stored) {
+    boolean marksRepeats =
+        Arrays.equals(Arrays.copyOf(stored, MARKS_REPEATS.length), MARKS_REPEATS);
+    var in = new ByteReader(stored);
+    if (marksRepeats && in.hasMore()) {
+      in.skip(MARKS_REPEATS.length);
+    }
+    hear(in, marksRepeats);
   }
 
   private static ByteWriter take(
@@ -151,12 +175,17 @@ final class LateGossip implements Gossip {
 
   @Override
   public void hear(byte[] news) {
-    for (var in = new ByteReader(news); in.hasMore(); ) {
+    hear(new ByteReader(news), /* marksRepeats= */ true);
+  }
+
+  private void hear(ByteReader in, boolean marksRepeats) {
+    while (in.hasMore()) {
       int head = in.readInt();
+      List<DelayedEvent> events = DelayedEvents.readStored(marksRepeats, in);
       if (head % 2 == 0) {
-        add(head / 2, DelayedEvents.read(in));
+        add(head / 2, events);
       } else {
-        addUnsealed(head / 2, DelayedEvents.read(in));
+        addUnsealed(head / 2, events);
       }
     }
   }

@@ -92,7 +92,7 @@ public final class LateMatches implements Doubts {
 
   /** Takes what a predecessor has stored, in the order in which it did. */
   public void inherit(byte[] stored) {
-    gossip.hear(stored);
+    gossip.inherit(stored);
   }
 
   /** Writes what follows the header of a hub's checkpoint. */

@@ -143,6 +143,9 @@ final class SourceTerm {
     clockOffsetMs = moment.offsetMs();
     source.begin(journal.position(), moment.steadyForMs(), nowMs);
     source.noteMonotonicClock(SourceTime.BOOT, clockOffsetMs);
+    if (!journal.marksRepeats()) {
+      source.noteThatItMayHaveForgottenRecords(nowMs);
+    }
     awaitsItsSettings = monitor.mustWaitFor(source.notedSettings());
     if (awaitsItsSettings) {
       return;

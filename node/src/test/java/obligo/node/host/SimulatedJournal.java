@@ -20,6 +20,7 @@ final class SimulatedJournal {
   private record Unsaved(Runnable commit, CompletableFuture<Void> saved) {}
 
   final List<Batch> batches = new ArrayList<>();
+  boolean marksRepeats = true;
   boolean isFull;
 
   private final VirtualTime time;
@@ -142,6 +143,11 @@ final class SimulatedJournal {
     @Override
     public Optional<byte[]> position() {
       return position;
+    }
+
+    @Override
+    public boolean marksRepeats() {
+      return marksRepeats;
     }
 
     @Override

@@ -65,6 +65,35 @@ class SourceTermTest {
   }
 
   @Test
+  void soMayOneFromBeforeAnUpgradeThoughThatLeavesNoGap() {
+    var cluster = new SimulatedCluster(time, TIMED + ", 'writers': ['w']");
+    idleFor(cluster, 20);
+    cluster.journal.marksRepeats = false;
+    cluster.killAll(100);
+    idleFor(cluster, 40);
+    assertThat(cluster.sealedUntilMs()).isGreaterThan(30_000);
+    assertThat(cluster.journal.batches)
+        .noneMatch(it -> it.end() == Batch.End.GAP && it.through() > cluster.epochAt(20_000));
+
+    cluster.journal.marksRepeats = true;
+    cluster.killAll(100);
+    idleFor(cluster, 40);
+    String late = SimulatedWriter.line("sale", 1, 10_000) + SimulatedWriter.line("sale", 2, 30_000);
+    cluster.send(0, new Request("w", late, 0, 0, false, ""), _ -> {});
+    idleFor(cluster, 60);
+    assertThat(cluster.journal.batches.stream().flatMap(it -> it.delayed().stream()))
+        .map(DelayedEvent::mayRepeat)
+        .containsExactly(true, false);
+  }
+
+  private void idleFor(SimulatedCluster cluster, int seconds) {
+    for (int i = 0; i < seconds; i++) {
+      time.runFor(1_000);
+      sayIdle(cluster);
+    }
+  }
+
+  @Test
   void anIdleSourceOfAnyIsOnTimeAfterAStopWithNoReboot() {
     var cluster = new SimulatedCluster(time, TIMED + ", 'writers': 'any'");
     time.runFor(5_000);

@@ -139,6 +139,24 @@ final class JournalCommand {
     return kind == Kind.BATCHES || kind.isSeal() ? Optional.of(Reach.read(in)) : Optional.empty();
   }
 
+  static int versionOf(byte[] command) {
+    return Format.JOURNAL.readHeader(new ByteReader(command));
+  }
+
+  /** Writes a command's batches as this version would have stored them. */
+  static void copyBatches(byte[] command, BatchBytes codec, ByteWriter out) {
+    int version = versionOf(command);
+    ByteReader in = atBatches(command);
+    if (DelayedEvents.marksRepeats(version)
+        || readKind(new ByteReader(command)) != Kind.LATE_SEAL) {
+      out.writeRaw(command, in.position(), in.remaining());
+      return;
+    }
+    while (in.hasMore()) {
+      codec.write(codec.readFromJournal(version, in), out);
+    }
+  }
+
   static Kind readKind(ByteReader in) {
     Format.JOURNAL.readHeader(in);
     in.readVarint();

@@ -140,6 +140,7 @@ final class JournalMachine implements Machine {
   private byte @Nullable [] sourcePosition;
 
   private long sealedBefore;
+  private boolean marksRepeats = true;
 
   JournalMachine(
       long firstEpoch,
@@ -171,7 +172,10 @@ final class JournalMachine implements Machine {
       if (version >= 4) {
         recovery = Recovery.read(in);
         base = CommitId.read(in);
-        delayed.addAll(version >= 7 ? DelayedEvents.read(in) : List.of());
+        delayed.addAll(
+            version >= 7
+                ? DelayedEvents.readStored(DelayedEvents.marksRepeats(version), in)
+                : List.of());
         while (in.hasMore()) {
           knownFields = knownFields.then(KnownFields.Step.read(in));
         }
@@ -179,6 +183,10 @@ final class JournalMachine implements Machine {
     }
     commits =
         new CommitLog(base, span -> JournalCommand.changesOf(log.read(span).getFirst().bytes()));
+  }
+
+  BatchBytes codec() {
+    return codec;
   }
 
   CommitLog commits() {
@@ -245,6 +253,10 @@ final class JournalMachine implements Machine {
 
   synchronized long sealedBefore() {
     return sealedBefore;
+  }
+
+  synchronized boolean marksRepeats() {
+    return marksRepeats;
   }
 
   Optional<byte[]> sourcePositionAt(long epoch) throws IOException {
@@ -319,23 +331,27 @@ final class JournalMachine implements Machine {
     }
     lastCommand = span;
     bytesSinceBatches += in.remaining();
-    Format.JOURNAL.readHeader(in);
+    int version = Format.JOURNAL.readHeader(in);
     released = Math.max(released, in.readVarint());
-    switch (JournalCommand.Kind.read(in)) {
+    var kind = JournalCommand.Kind.read(in);
+    if (kind == JournalCommand.Kind.POST || kind.isSeal()) {
+      marksRepeats = DelayedEvents.marksRepeats(version);
+    }
+    switch (kind) {
       case BATCHES -> takeBatches(span, JournalCommand.Reach.read(in));
       case CHECKPOINT -> takeCheckpointPart(in.readInt(), in.readInt(), in.readBytes());
       case RELEASE -> {}
       case POST -> {
         posts.add(span, JournalCommand.readExtent(in), in.remaining(), frontier.next().epoch());
         in.skip(in.readCount());
-        unsealed.addAll(in.hasMore() ? DelayedEvents.read(in) : List.of());
+        unsealed.addAll(in.hasMore() ? DelayedEvents.readStored(marksRepeats, in) : List.of());
       }
       case SEAL -> takeSeal(span, in);
       case LATE_SEAL -> {
         takeSeal(span, in);
         // Nobody sees the new frontier before this is done.
         while (in.hasMore()) {
-          delayed.addAll(codec.read(in).delayed());
+          delayed.addAll(codec.readFromJournal(version, in).delayed());
         }
         var _ = unsealed.dropThrough(delayed.lastSaved());
       }

@@ -57,6 +57,11 @@ record SourceWriter(
   }
 
   @Override
+  public boolean marksRepeats() {
+    return machine.marksRepeats();
+  }
+
+  @Override
   public Optional<String> whyFull() {
     return replica.isMajorityRoomy()
         ? Optional.empty()

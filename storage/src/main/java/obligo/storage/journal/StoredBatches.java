@@ -14,6 +14,7 @@ final class StoredBatches {
   private record Place(long epoch, long through, int offset) {}
 
   private final byte[] command;
+  private final int version;
   private final BatchBytes codec;
   private final List<Place> places = new ArrayList<>();
   private int firstDecoded;
@@ -22,10 +23,11 @@ final class StoredBatches {
   /** Keeps the batches of that epoch, which is about to be asked for. */
   StoredBatches(byte[] command, BatchBytes codec, long epoch) {
     this.command = command;
+    this.version = JournalCommand.versionOf(command);
     this.codec = codec;
     for (ByteReader in = JournalCommand.atBatches(command); in.hasMore(); ) {
       int offset = in.position();
-      Batch batch = codec.read(in);
+      Batch batch = codec.readFromJournal(version, in);
       places.add(new Place(batch.epoch(), batch.through(), offset));
       if (batch.through() < epoch) {
         firstDecoded++;
@@ -54,6 +56,7 @@ final class StoredBatches {
   }
 
   private Batch decode(Place place) {
-    return codec.read(new ByteReader(command, place.offset(), command.length - place.offset()));
+    return codec.readFromJournal(
+        version, new ByteReader(command, place.offset(), command.length - place.offset()));
   }
 }

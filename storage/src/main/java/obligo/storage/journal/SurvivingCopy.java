@@ -20,7 +20,7 @@ import obligo.storage.state.StoreFolder;
  *
  * <pre>
  * SUMMARY                 first frontier [checkpoint] may-be-ahead late stored-commit latest-commit
- * EPOCHS epoch            batch*                whole epochs, as they are stored
+ * EPOCHS epoch            batch*                whole epochs, as this version stores them
  * ROWS commit table key   changes next-key      the key is empty after the table's last row
  * COMMIT commit           commit changes        the one that follows it
  * </pre>
@@ -82,8 +82,7 @@ final class SurvivingCopy {
           if (reach.isEmpty()) {
             return true;
           }
-          int start = JournalCommand.atBatches(bytes).position();
-          out.writeRaw(bytes, start, bytes.length - start);
+          JournalCommand.copyBatches(bytes, whole.codec(), out);
           return out.size() < PAGE_BYTES || reach.get().after().next().offset() > 0;
         });
   }

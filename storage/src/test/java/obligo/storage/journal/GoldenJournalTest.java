@@ -180,6 +180,41 @@ class GoldenJournalTest {
         .containsExactly(true, false);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"journal.8", "journal.9", "journal.10", "journal.11"})
+  void inTheListsOfAnEarlierVersionEveryLateEventMayBeARepeat(String id) throws IOException {
+    boolean isEarlier = !id.equals("journal.11");
+    Snapshot ours = replay(Snapshot.NONE).dueCut().orElseThrow().snapshot();
+    byte[] state = Files.readAllBytes(Golden.DATA.resolve(id + "/snapshot-with-late-events"));
+    assertThat(replay(new Snapshot(ours.last(), Catalog.EMPTY, state)).delayed().savedAfter(-1))
+        .map(DelayedEvent::mayRepeat)
+        .containsExactly(isEarlier);
+
+    commands = List.of(Files.readAllBytes(Golden.DATA.resolve(id + "/post-with-late-events")));
+    JournalMachine machine = replay(Snapshot.NONE);
+    assertThat(machine.unsealed().after(0)).map(DelayedEvent::mayRepeat).containsExactly(isEarlier);
+    assertThat(machine.marksRepeats()).isEqualTo(!isEarlier);
+  }
+
+  @Test
+  void soMayOneOfItsSeals() throws IOException {
+    byte[] bytes = Files.readAllBytes(Golden.DATA.resolve("journal.10/batch-with-late-events"));
+    BatchBytes codec = BatchBytes.stored(SCHEMA);
+    byte[] seal = JournalCommand.seal(0, 0, new byte[0], List.of(codec.decode(bytes)), codec);
+    assertThat(seal).endsWith(bytes);
+    seal[1] = Files.readAllBytes(Golden.DATA.resolve("journal.10/seal"))[1];
+    commands = List.of(seal);
+
+    JournalMachine machine = replay(Snapshot.NONE);
+    var marked = new Batch.Delay(1, 2, /* mayRepeat= */ true);
+    assertThat(machine.batchesOf(3).getFirst().marks().delays()).containsExactly(marked);
+    assertThat(machine.delayed().savedAfter(-1)).map(DelayedEvent::mayRepeat).containsExactly(true);
+    assertThat(machine.marksRepeats()).isFalse();
+    var ofASurvivor = new ByteWriter();
+    JournalCommand.copyBatches(seal, codec, ofASurvivor);
+    assertThat(codec.decode(ofASurvivor.toByteArray()).marks().delays()).containsExactly(marked);
+  }
+
   @Test
   void versionSixDoesNotSayHowLateAnEventIs() throws IOException {
     byte[] bytes = Files.readAllBytes(Golden.DATA.resolve("journal.6/batch-with-late-events"));

@@ -19,9 +19,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import obligo.formats.BatchBytes;
+import obligo.formats.ByteReader;
 import obligo.model.Batch;
 import obligo.model.DelayedEvent;
 import obligo.model.Event;
@@ -188,8 +191,31 @@ class RelocationTest {
     assertThat(nodes.verdicts).containsExactly(UNDECIDED);
   }
 
-  /** The owner has heard of the only capture, in epoch 30. It comes again in epoch 74, as late. */
+  @ParameterizedTest
+  @CsvSource({"50", "100"})
+  void norIfAnEarlierReleaseSavedItWithNoMark(int window) {
+    byte[] ofLevel9 = {0x20, 74, 0, 0, 1, 1, 44, 0, 0, CAPTURE + 1, 2, 2};
+    var nodes =
+        judgeACaptureThatIsReadAgain(
+            window,
+            codec -> {
+              var unmarked = new DelayedEvent(30, 74, events(CAPTURE, 1, 2).getFirst());
+              assertThat(codec.decode(ofLevel9))
+                  .isEqualTo(LateMatchesTest.savedIn(74, List.of(unmarked)));
+              return codec.readFromJournal(10, new ByteReader(ofLevel9));
+            });
+    assertThat(nodes.verdicts).containsExactly(UNDECIDED);
+  }
+
   private static StoringCluster judgeACaptureThatIsReadAgain(int window) {
+    var again =
+        new DelayedEvent(30, 74, events(CAPTURE, 1, 2).getFirst(), true, /* mayRepeat= */ true);
+    return judgeACaptureThatIsReadAgain(window, _ -> LateMatchesTest.savedIn(74, List.of(again)));
+  }
+
+  /** The owner has heard of the only capture, in epoch 30. It comes again in epoch 74, as late. */
+  private static StoringCluster judgeACaptureThatIsReadAgain(
+      int window, Function<BatchBytes, Batch> again) {
     var nodes =
         new StoringCluster(
             """
@@ -207,9 +233,7 @@ class RelocationTest {
     while (nodes.epoch < 74) {
       nodes.end(B, new Batch(nodes.epoch, 0, List.of(), Batch.End.GAP, nodes.epoch, false, false));
     }
-    var again =
-        new DelayedEvent(30, 74, events(CAPTURE, 1, 2).getFirst(), true, /* mayRepeat= */ true);
-    nodes.end(B, LateMatchesTest.savedIn(74, List.of(again)));
+    nodes.end(B, again.apply(BatchBytes.stored(nodes.cluster.rulebook(A).firstSchema())));
     nodes.idle(60);
     return nodes;
   }
