@@ -131,6 +131,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Attacking trimming, salvage and the index on disk](attacking-trimming-and-salvage.md)
 - [Rules after a restore](rules-after-a-restore.md)
 - [Pipelining appends](pipelining-appends.md)
+- [The fixed cost of replication](the-fixed-cost-of-replication.md)
 - [Checking packed and pipelined replication](checking-replication.md)
 - [Losing a site](losing-a-site.md)
 

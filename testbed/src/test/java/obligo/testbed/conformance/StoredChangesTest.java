@@ -84,7 +84,9 @@ class StoredChangesTest {
     "level-8/grown, false",
     "level-8/grown, true",
     "level-9/grown, false",
-    "level-9/grown, true"
+    "level-9/grown, true",
+    "level-10/grown, false",
+    "level-10/grown, true"
   })
   @TakesMinutes
   void storedStepsGoOnWithAnAddedFieldAndNode(String sample, boolean fromBackup) throws Exception {
@@ -156,7 +158,8 @@ class StoredChangesTest {
         "level-7/lost-site-old",
         "level-7/lost-site-new",
         "level-8/lost-site",
-        "level-9/lost-site"
+        "level-9/lost-site",
+        "level-10/lost-site"
       })
   @TakesMinutes
   void theOtherSitesGoOnWithoutALostOne(String sample) throws Exception {
@@ -187,7 +190,8 @@ class StoredChangesTest {
         "level-7/lost-site-old",
         "level-7/lost-site-new",
         "level-8/lost-site",
-        "level-9/lost-site"
+        "level-9/lost-site",
+        "level-10/lost-site"
       })
   @TakesMinutes
   void aBackupFromBeforeTheLossBringsEverySiteBack(String sample) throws Exception {

@@ -56,7 +56,9 @@ class StoredClustersTest {
     "level-8/replicated, replicated",
     "level-8/stored, replicated",
     "level-9/replicated, replicated",
-    "level-9/stored, replicated"
+    "level-9/stored, replicated",
+    "level-10/replicated, replicated",
+    "level-10/stored, replicated"
   })
   @TakesMinutes
   void aClusterThatAReleaseWroteGoesOnToTheRightVerdicts(String name, String journal)

@@ -88,7 +88,8 @@ class StoredSourcesTest {
         "level-7/sources-old",
         "level-7/sources-new",
         "level-8/sources",
-        "level-9/sources"
+        "level-9/sources",
+        "level-10/sources"
       })
   void sourcesAndASinkGoOnFromWhereAReleaseLeftThem(String sample, @TempDir Path kafka)
       throws Exception {
@@ -103,7 +104,7 @@ class StoredSourcesTest {
       cluster.reopen();
       cluster.start("m1", "m2", "m3");
       // An id of the bank's is still known, since its epoch is open.
-      if (sample.compareTo("level-8") < 0) {
+      if (sample.matches("level-[4-7]/.*")) {
         assertThatThrownBy(() -> tryANewField(cluster)).hasMessageContaining("still knows ids");
       } else {
         tryANewField(cluster);

@@ -1,0 +1,80 @@
+# The fixed cost of replication
+
+**Problem.** At full size Meridian took 90 cores, of which monitors took 26. An idle process took 0.09 cores, and the target is 0.02.
+**The target is missed.** A fifth of the wake-ups and nearly a third of the system calls are gone, but only 6% of a node's processor time.
+
+**This is not in the product.** It is [a patch](the-fixed-cost-of-replication.patch) against `60cf3be1`. Its one run of the fault check's `quick`, seed 626643, failed four promises of time, with no verdict wrong or lost.
+Its cores were full, and verdicts were 13 s late before the first fault, so that may prove nothing. But nobody has shown that failover is no slower, nor attacked it. Run that seed with and without it on idle cores before taking it.
+
+## How it was measured
+
+Wake-ups are voluntary context switches from `/proc`, calls are from `perf`, and the profile is async-profiler's. Processes ran on the quick compiler, with TLS and a real disk, on four cores of a very busy machine.
+**Counts repeat. Milliseconds moved by a sixth between runs**, so those below are from two builds side by side in one cluster.
+
+- *Quiet* is Meridian on 4 nodes at 10,000 events a second, with 500 rules.
+- *Idle* is six nodes whose sources seal by arrival, with no events.
+
+| each second | quiet node | quiet process of the log | idle node |
+| --- | --- | --- | --- |
+| wake-ups | 709 to 549 | 1,320 to 1,053 | 669 to 509 |
+| system calls | 2,494 to 1,708 | 4,162 to 2,976 | not counted |
+| syncs of data | 31, as before | 74 to 69 | not counted |
+
+On 32 idle cores, Meridian ran on 12 nodes at 30,000 events a second, three times each way. No verdict was wrong or late. These are medians, with ranges.
+
+| | before | after |
+| --- | --- | --- |
+| a node, ms a second | 154 (150 to 163) | 145 (144 to 147) |
+| its wake-ups | 702 | 548 |
+| a process of the log, ms a second | 249 (246 to 287) | 244 (228 to 251), so no gain is shown |
+| its wake-ups | 1,726 | 1,369 |
+| delay: median; 99th percentile, ms | 90; 289 | 90; 286 |
+
+**The fault check's `quick` failed**, in its one run, with seed 626643. It broke four promises of time: `on-time-again`, `undecided-in-time`, `back-in-time` and `others-keep-coming`. It found no wrong or lost verdict.
+Its four cores were shared with other test runs and were full throughout, and verdicts were 13 s late before the first fault. That is the likely cause, but the build before was not run beside it. So it is not shown that failover is as quick as before.
+
+## What each change gains
+
+At an idle node, unless it says otherwise. Only the last two rows were run apart. The others were run together, and are told apart by their threads.
+
+| change | wake-ups a second | ms a second |
+| --- | --- | --- |
+| The submitter sends an entry of up to 32 KiB, and the network's thread takes a plain reply (`Sender`) | senders of a quiet node: 53 to 21 | with the next two rows, Ratis's threads 22.1 to 18.9, and the writer 3.7 to 4.7 |
+| A reply about entries that are committed does not wake Ratis's leader thread | quiet: 29 to 21 | |
+| The applier keeps its signal, and does not poll (`RatisUpdater`) | quiet: 41 to 30 | |
+| The receiver finishes an append itself (`RatisExecutor`) | 20 to 0 | 9.2 to 8.7 |
+| A timeout is set only for a call that is still open after a while (`Timeouts`) | 48 to 17 | 1.4 to 0.6 |
+| The supervisor and its watchdog had one latch, so each timeout of one woke the other | 60 to 30 | 7.6 to 5.3 |
+| `CoreWaits` keeps its files open | calls: 429 to 152 | 1.9 to 1.0 |
+| All replicas of a process hold their rounds together, with warm caches. Run apart | the same | 6.5 to 4.4 |
+| Netty's pooled allocator, without leak detection. Run apart, and **not kept** | the same | 81.0 to 80.9 in all |
+
+Three more were not measured apart:
+
+- A frame is one buffer. In a quiet node's profile, the copy port went from 11.5% to 9.9%, with fewer wake-ups too.
+- A group whose processes have room sends its pulses every 12 s, not every 1.2. By arithmetic that was a fifth of a healthy node's calls. A rise is still told at once, and under overload nothing changes.
+- A checksum's entry takes waiting proposals along, if they are half due. That can save a third of the entries where a commit takes over 10 ms, and delays nothing.
+
+Ratis's applier could also miss a commit that came just before it waited, and then slept for 100 ms. We read that in its code, and did not see it happen.
+
+## The floor, and what is left
+
+A prototype with one event loop, one thread for syncs and no library took 24 ms and 144 wake-ups a second for the same ten batches. Ratis alone, driven from an event loop, took 56 ms.
+An earlier trial that did all sending and receiving on the caller's thread, unsafely, and with fewer timers, took a shell of 111 ms to 100. So what hops can give is now mostly taken.
+
+**A wrong guess** was that time would fall with the wake-ups. The work moves to the other thread, and its code is just as cold there. The profile stays flat, and packing is 7% of a quiet node and 0.6% of an idle one.
+
+| left at an idle node | ms a second | what would remove it |
+| --- | --- | --- |
+| ten entries on three replicas: Ratis, the copy port, receivers and the writer | about 50 | one entry that seals many empty epochs ahead. A successor must then treat them as sealed, which changes what a source's failover costs |
+| the source's tick, every 20 ms | 21 | to sleep until the epoch ends. But the pause between ticks is how a source notices a stall, from 250 ms on, so more gaps could follow |
+| the monitor and its links | 8 | the same entry |
+| rounds | 4 | nothing that keeps failover as quick |
+| the witness's file, written and synced each second | 3 | writing it in place, which a reader could see torn |
+
+Two options were weighed and not built:
+
+- **To send the third copy only with heartbeats** would save a third of the followers' work, or about 8% of a quiet node. But each pause of the one prompt follower would delay answers, and the third copy would lack up to 300 ms.
+- **Fewer entries in the verdict log.** An earlier trial cut its syncs from 136 a second to 75 with 50 ms between entries, and to 89 by letting the checksum wait. Each made the median verdict 10 ms later.
+
+**Tests.** `WakeUpsTest` bounds the wake-ups of an idle group, and checks who sends a small batch. `TimeoutsTest` has the deadlines.
