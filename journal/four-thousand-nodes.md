@@ -97,3 +97,26 @@ With a site away `status` has 51 lines: it names machines, not their processes, 
 
 The simulator could not hold 4,000 nodes at 2,000 events a second, and has no links, relays or starts. **Do 4,120 real processes start and give every verdict, also while machines die, and how much do bytes, messages and processor time for an event grow from 400 nodes?**
 At three processes to a core, which is the most that still warms up, that takes 176 machines of eight cores, and 22 for the drivers. The 400 nodes get a tenth of that.
+Placement would have put over 24 processes on some, so we took 184 and 23, and held them for ten minutes.
+
+**They start and run, but one hub stopped, and 1% of the verdicts had not come when the drivers gave up.** Each column is one run of Meridian at `dc7faed5`, with seed 90311, 2,000 events a second at each node, 5,000 rules, and no delay between the four sites.
+The healthy part is seconds 30 to 49. In the large run, four machines lost their power from second 70 on, ten seconds apart, and each was started again after 13 s.
+
+| nodes; partitions | 400; 8 | 4,000; 40 | target |
+| --- | --- | --- | --- |
+| all processes answer after | 149 s | about 180 s | |
+| healthy: cores for a million events a second | 77 | 95 | 96 |
+| healthy: bytes an event | 5.4 | 7.9 | 6.8 |
+| messages, over the whole run | 6.3% | 9.5%, with the faults | 7.9% |
+| healthy: median delay | 0.23 s | 0.29 s | |
+| healthy: the 99th percentile | 0.4 to 2.2 s | 30 to 50 s | 99.9% under 0.5 s |
+| verdicts mistaken, repeated or extra | 0 of 122,089,530 | 0 of 2,031,828,461 | 0 |
+| verdicts still owed | 0 | 19,964,348 | 0 |
+
+The large run's costs are a little low, since some of its work was not done. Its deployment is not the default, which has 80 partitions.
+
+**The hub.** It led partition 27 from a machine whose host took up to 30% of its time, and whose threads waited ten times as long as they ran. It logged nothing from about second 55, before any machine was killed, until the end, two minutes later.
+Two nodes on that machine, both of that partition, answered no `on epoch` rule at all, so every hub's such rules waited. The hub said that the control log did not answer, though no other hub did, and its monitor did not answer `status`. It kept its lead. We have no dump of its threads.
+
+By reading: the control log's answers and the questions of `status` wait in one queue with packets, which holds up to 128 MiB, and a step was followed by at most 1,024 of them. With slow steps the queue then grows until all in it is stale, and what is sent again keeps it so.
+A monitor now takes from its queue for as long as its last step took. **That this was the cause is a guess.** It does not explain the two nodes, and the run has not been repeated.

@@ -13,8 +13,8 @@ import java.util.concurrent.atomic.AtomicLong;
 final class Inbox implements Executor {
   private static final int ENTRY_BYTES = 128;
 
-  /** So that a flood of packets cannot keep a monitor from its own work. */
-  private static final int MAX_BURST = 1024;
+  /** A burst may always take so many. */
+  private static final int LEAST_BURST = 1024;
 
   private final long maxPacketBytes;
   private final LinkedBlockingQueue<Runnable> queue = new LinkedBlockingQueue<>();
@@ -61,12 +61,17 @@ final class Inbox implements Executor {
     }
   }
 
-  /** Waits this long at most for something to come, and runs what has. */
-  void runBurst(long waitMs) throws InterruptedException {
+  /**
+   * Waits this long at most for something to come, and runs what has. A flood may take as long as
+   * the monitor's last step did. So it cannot keep the monitor from its work, and yet slow steps do
+   * not let the queue grow until all in it is stale.
+   */
+  void runBurst(long waitMs, long lastStepMs) throws InterruptedException {
     Runnable next = queue.poll(waitMs, TimeUnit.MILLISECONDS);
+    long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(lastStepMs);
     for (int done = 1; next != null; done++) {
       next.run();
-      next = done < MAX_BURST ? queue.poll() : null;
+      next = done < LEAST_BURST || System.nanoTime() - endNanos < 0 ? queue.poll() : null;
     }
   }
 

@@ -370,11 +370,12 @@ final class MonitorThread implements Leadership, AutoCloseable {
 
   /** Takes in what comes until the step after the one that began at this time. */
   static void rest(Inbox inbox, long startMs, long dueMs) throws InterruptedException {
-    inbox.runBurst(dueMs - nowMs());
+    long endMs = nowMs();
+    inbox.runBurst(dueMs - endMs, endMs - startMs);
     long restMs = Math.min(dueMs, startMs + BETWEEN_STEPS_MS) - nowMs();
     if (restMs > 0) {
       Thread.sleep(restMs);
-      inbox.runBurst(0);
+      inbox.runBurst(0, 0);
     }
   }
 

@@ -291,7 +291,7 @@ class MonitorThreadTest {
     assertThat(inbox.offerPacket(2000, ran::incrementAndGet)).isTrue();
     assertThat(inbox.offerPacket(1, ran::incrementAndGet)).isFalse();
     inbox.execute(ran::incrementAndGet);
-    inbox.runBurst(0);
+    inbox.runBurst(0, 0);
 
     assertThat(ran).hasValue(2);
     assertThat(inbox.offerPacket(1, ran::incrementAndGet)).isTrue();
