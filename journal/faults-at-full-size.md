@@ -75,3 +75,7 @@ Each hub took a lane after 2 s, and a second after 17. That doubled every node's
 From the 30th second handshakes with keepers took 7 cores and the collectors 18, and from the 66th the hubs' leaders were replaced, ten times in all. We stopped it after 130 s with most verdicts owed, and checked none.
 
 So a hub now takes further lanes only while its machine has room, and one for every three cores.
+
+## The fifth question
+
+**Does that workload keep up if hubs keep to one lane?** The same machines can say, in one run.
