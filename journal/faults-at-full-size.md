@@ -70,7 +70,7 @@ At `c534ec33` its bytes stayed level, its worst delay was 43 s, and every verdic
 
 Hubs now have [lanes](lanes-of-a-hub.md), and the simulator says that seed 90117 of `random` then keeps up. It flatters the joining thread, and does not have a process's one thread for links. **Does it keep up on the same 40 machines?**
 
-**No.** At `9d18a72a` the machines were 90% busy from the first seconds: nodes' monitors took 47 cores, the rest of their processes 68, the hubs' processes 24, and the machines' tunnels and agents 21.
+**No.** At `9d18a72a` the machines were 90% busy from the first seconds: nodes' monitors took 47 cores, the rest of their processes 68, the hubs' processes 24, and the machines' own services 21.
 Each hub took a lane after 2 s, and a second after 17. That doubled every node's packets on machines that had no room, and within five seconds one driver's verdicts fell from 330,000 a second to 130,000.
 From the 30th second handshakes with keepers took 7 cores and the collectors 18, and from the 66th the hubs' leaders were replaced, ten times in all. We stopped it after 130 s with most verdicts owed, and checked none.
 

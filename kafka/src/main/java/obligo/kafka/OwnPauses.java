@@ -12,6 +12,9 @@ final class OwnPauses implements Runnable {
   /** Half of the time that Kafka's clients wait. */
   private static final long LONG_MS = 4000;
 
+  /** Pauses that are closer count as one, since no request may have timed out between them. */
+  private static final long APART_MS = 4 * LONG_MS;
+
   private @Nullable Moment ticked;
   private @Nullable Moment wentOn;
   private long lengthMs;
@@ -30,7 +33,10 @@ final class OwnPauses implements Runnable {
 
   synchronized void tick(Moment now) {
     if (ticked != null && now.mostMsAfter(ticked) > LONG_MS) {
-      lengthMs = now.mostMsAfter(ticked);
+      lengthMs =
+          wentOn != null && ticked.mostMsAfter(wentOn) < APART_MS
+              ? lengthMs + now.mostMsAfter(wentOn)
+              : now.mostMsAfter(ticked);
       wentOn = now;
     }
     ticked = now;

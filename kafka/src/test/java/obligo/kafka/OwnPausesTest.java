@@ -17,6 +17,17 @@ class OwnPausesTest {
     assertThat(pauses.explainATimeout(second(length + ago), 25_000)).isEqualTo(explains);
   }
 
+  @ParameterizedTest(name = "two pauses of 20 s, {0} s apart: {1}")
+  @CsvSource({"5, false", "20, true"})
+  void pausesThatLeaveNoTimeForARequestAddUp(int apart, boolean explains) {
+    var pauses = new OwnPauses();
+    pauses.tick(second(0));
+    for (int each = 0; each <= apart; each++) {
+      pauses.tick(second(20 + each));
+    }
+    assertThat(pauses.explainATimeout(second(40 + apart), 25_000)).isEqualTo(explains);
+  }
+
   private static Moment second(int number) {
     return new Moment(1000L * number, 1000L * number);
   }

@@ -77,7 +77,7 @@ class ChangedSourcesTest {
       Await.until(
           "a rule that looks ahead is taken",
           () ->
-              apply(cluster, 2, rule.formatted("eventually[0,1m]", "a"), both).statusCode() == 200);
+              apply(cluster, 2, rule.formatted("eventually[0,1h]", "a"), both).statusCode() == 200);
     }
   }
 

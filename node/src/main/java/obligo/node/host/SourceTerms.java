@@ -36,7 +36,9 @@ record SourceTerms(
   public Optional<SourceTerm> get() {
     origins().askAhead();
     OptionalLong unjudged = time.isKnown() ? replica.firstUnjudgedEpoch() : OptionalLong.empty();
-    if (unjudged.isEmpty() || !reachesItsFirstEpoch()) {
+    // A term notes in the journal to which history its settings belong.
+    boolean canNoteItsSettings = own.version() == 1 || knowsItsHistory();
+    if (unjudged.isEmpty() || !canNoteItsSettings || !reachesItsFirstEpoch()) {
       return Optional.empty();
     }
     boolean readsAgain = own.source().isOfATopic() && unjudged.getAsLong() > firstEpoch();

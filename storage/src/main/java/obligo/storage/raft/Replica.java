@@ -171,6 +171,8 @@ public final class Replica implements AutoCloseable {
       Thread.sleep(RETIRING_POLL_MS);
       handsOver = lookForAnHeir(look);
     }
+    // It may have lost the lead during a choosy look, and must not take it again.
+    handsOver = handsOver || supervisor.retire();
     while (handsOver && !followsAnother()) {
       Thread.sleep(RETIRING_POLL_MS);
     }
