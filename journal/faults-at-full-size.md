@@ -79,3 +79,7 @@ So a hub now takes further lanes only while its machine has room, and one for ev
 ## The fifth question
 
 **Does that workload keep up if hubs keep to one lane?** The same machines can say, in one run.
+
+**For half a minute.** At `c68ac007` each hub kept to one lane, and that driver got 330,000 verdicts a second until the 30th, with the machines at 160 cores of 200. We have no delays, since the run did not finish.
+Then the rules with no deadline turned to their keepers. Handshakes took 9 cores and the collectors 15, the bytes rose by half, and the driver's verdicts fell to 55,000 a second, where they stayed for a minute after the load. We stopped it there, and checked none.
+So the keepers are next: each member of the group opens a link to each of them, and feeds it what it already feeds a router.

@@ -65,11 +65,12 @@ class StoredAppliedSourceTest {
       post(cluster, "settled", 2, 100);
       post(cluster, "idle", 0, 400);
 
+      // The change left a gap up to the day on which it was made, long after these records.
       cluster.assertLogBecomes(
           List.of(
               "sale_paid 17672256010 0 met",
               "sale_paid 17672256020 0 met",
-              "sale_paid 17672256030 0 broken"));
+              "sale_paid 17672256030 0 undecided"));
       assertThat(cluster.get("/v1/rules")).contains(REASON);
       assertThat(cluster.get("/v1/routers")).contains("\"1\"");
     }
