@@ -81,3 +81,19 @@ These seem the largest things left:
 - **Steps** still run as jobs, and are 13% of `meridian-money`.
 
 The simulator's prices are as they were, since sixteen test classes take their timing from them.
+
+## The whole cluster, against the release
+
+`orders` ran with 60 nodes, 400,000 events a second and 5,000 rules on one machine of 32 cores, with seed 55123 and 240 epochs. The target is 14 cores, and on time. **Both are missed, and nothing was saved.**
+The two commits ran in turn, three times each, with their defaults. All 15,902,987 verdicts of each run were right, and nearly all that were timed were late.
+
+| | `2ac8620d` | `c68ac007` |
+| --- | --- | --- |
+| cores | 26.7, 27.3, 27.4 | 29.3, 29.7, 29.3 |
+| processor time of the whole run, with its start, in s | 2,333, 1,968, 1,982 | 2,052, 1,980, 1,909 |
+| median delay, in s | 19.6, 14.5, 14.8 | 12.4, 12.6, 8.7 |
+| worst delay, in s | 36.6, 30.0, 29.8 | 28.5, 33.0, 26.1 |
+| monitoring bytes an event | 6.4, 7.9, 7.8 | 10.5, 11.8, 12.5 |
+| total share | 138%, 144%, 142% | 61%, 63%, 67% |
+
+The host was busy during the release's first run. Both fill the machine, so the cores show what they could get, and not what they need. The monitoring bytes are half as many again. We have not found out how much of that is work that the release had put off.
