@@ -1,6 +1,6 @@
 # From records to events
 
-**The problem.** Tried as a payments team would, a source refused most of what such a team has: records with no type, legs in a list, a member named `type`, `"id": "12"`, times with no zone, and gzip. A changed field in 500 messages took 500 `skip` commands, and a writer that was scaled away made every verdict `undecided` until an operator came. [The manual](../docs/sources.md#from-records-to-events) has the settings that answer this. This entry has the decisions behind them.
+**The problem.** Tried as a payments team would, a source refused most of what such a team has: records with no type, legs in a list, a member named `type`, `"id": "12"`, times with no zone, and gzip. A changed field in 500 messages took 500 `skip` commands, and a writer that was scaled away made every verdict `undecided` until an operator came. [The manual](../docs/mapping.md#make-events-of-records) has the settings that answer this. This entry has the decisions behind them.
 
 ## One mapper
 
