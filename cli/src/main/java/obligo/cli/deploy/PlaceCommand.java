@@ -117,7 +117,7 @@ public final class PlaceCommand implements Subcommand {
                 all,
                 partitions,
                 options
-                    .settings(defaultsFor(all), workload)
+                    .settings(Settings.defaultFor(all), workload)
                     .withClientTls(!insecure)
                     .withInsecure(insecure),
                 PortPlan.counting()));
@@ -128,13 +128,6 @@ public final class PlaceCommand implements Subcommand {
     }
     System.out.println(target.deploymentFile());
     return 0;
-  }
-
-  /** With three sites, no event is lost with one of them unless the operator chooses that. */
-  private static Settings defaultsFor(List<Machine> all) {
-    return sitesOf(all) < 3
-        ? Settings.DEFAULT
-        : Settings.DEFAULT.withJournal(Settings.JournalMode.SITES);
   }
 
   private static long sitesOf(List<Machine> all) {

@@ -1,6 +1,7 @@
 package obligo.node.deployment;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
 import java.util.function.Consumer;
 import obligo.engine.Tuning;
 import obligo.model.BadInput;
@@ -91,6 +92,12 @@ public record Settings(
       throw new BadInput(
           "with sources.json, epochs count from 1970: the timetable's origin_ms must be 0");
     }
+  }
+
+  /** With three sites, no event is lost with one of them unless the operator chooses that. */
+  public static Settings defaultFor(List<Machine> machines) {
+    long sites = machines.stream().map(Machine::site).distinct().count();
+    return sites < Address.REPLICAS ? DEFAULT : DEFAULT.withJournal(JournalMode.SITES);
   }
 
   public Settings withJournal(JournalMode mode) {

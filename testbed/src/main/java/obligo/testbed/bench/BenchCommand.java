@@ -74,7 +74,7 @@ public final class BenchCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Settings settings = options.settings();
+    Settings settings = options.settings(Settings.DEFAULT);
     if (report != null) {
       Report.requireWritable(report);
     }

@@ -89,7 +89,6 @@ final class PlanCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Plan plan = options.plan();
-    Settings settings = options.settings().withClientTls(true);
     DataFolder folder = new DataFolder(data);
     if (folder.holdsCluster()) {
       throw new BadInput(data + " holds a cluster already; name another folder");
@@ -99,6 +98,7 @@ final class PlanCommand implements Callable<Integer> {
     if (all.stream().map(Machine::name).distinct().count() < all.size()) {
       throw new BadInput("two machines have the same name");
     }
+    Settings settings = options.settings(Settings.defaultFor(all)).withClientTls(true);
     Meridian workload = plan.workload();
     var homes =
         all.size() == general.size() && mostNodes == Integer.MAX_VALUE

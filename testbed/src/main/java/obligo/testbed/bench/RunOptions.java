@@ -7,6 +7,7 @@ import obligo.node.deployment.Settings.JournalMode;
 import obligo.testbed.bench.plan.Phases;
 import obligo.testbed.bench.plan.Plan;
 import obligo.testbed.workload.SizingOptions;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -20,8 +21,8 @@ final class RunOptions {
       description = "Run before the measured --seconds. Default: ${DEFAULT-VALUE}.")
   int warmupEpochs = Phases.DEFINED_WARMUP_EPOCHS;
 
-  @Option(names = "--journal", paramLabel = "MODE", description = "replicated (default) or local.")
-  JournalMode journal = Settings.DEFAULT.journal();
+  @Option(names = "--journal", paramLabel = "MODE", description = "As for ./obligo place.")
+  @Nullable JournalMode journal;
 
   @Option(
       names = "--fingerprints",
@@ -40,9 +41,8 @@ final class RunOptions {
     return Plan.of(sizing.sizing(), warmupEpochs);
   }
 
-  Settings settings() {
-    return Settings.DEFAULT
-        .withJournal(journal)
+  Settings settings(Settings defaults) {
+    return (journal == null ? defaults : defaults.withJournal(journal))
         .withDatagrams(datagrams)
         .withTuning(Tuning.DEFAULT.withFingerprintBits(fingerprintBits()));
   }

@@ -9,6 +9,7 @@ import java.util.List;
 import obligo.cli.Obligo;
 import obligo.cli.cluster.DataFolder;
 import obligo.formats.Json;
+import obligo.node.deployment.Settings.JournalMode;
 import obligo.testbed.bench.plan.Plan;
 import obligo.testbed.bench.results.Documents;
 import org.junit.jupiter.api.Test;
@@ -33,8 +34,10 @@ class BenchTest {
     assertThat(report.get("delay_ms").get("count").integer())
         .isEqualTo(verdicts.get("expected").integer() - verdicts.get("undecided").integer())
         .isGreaterThan(10_000);
+    JsonNode tree = new ObjectMapper().readTree(Files.readString(file));
+    assertThat(tree.at("/drivers/0/steady_delay_ms/max"))
+        .isEqualTo(tree.get("steady_delay_ms").get("max"));
     if (OS.LINUX.isCurrentOs()) {
-      JsonNode tree = new ObjectMapper().readTree(Files.readString(file));
       assertThat(List.of("monitor", "links", "storage", "clients"))
           .allMatch(job -> tree.get("threads").get(job).asDouble() > 0);
       assertThat(tree.get("hub_work").get("steady_cores").asDouble())
@@ -70,6 +73,13 @@ class BenchTest {
     assertThat(deployment.settings().clientTls()).isTrue();
     Plan plan = Documents.read(folder.resolve(PlanCommand.PLAN_FILE), Plan.class);
     assertThat(plan.sizing().nodes()).isEqualTo(12);
+  }
+
+  @Test
+  void aPlanForThreeSitesHasTheJournalsThatPlaceWouldChoose() {
+    assertThat(run("bench plan " + folder + " --machines m1,east m2,west m3,north")).isZero();
+    assertThat(new DataFolder(folder).deployment().settings().journal())
+        .isEqualTo(JournalMode.SITES);
   }
 
   private static int run(String line) {

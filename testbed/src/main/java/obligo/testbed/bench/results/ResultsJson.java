@@ -19,6 +19,7 @@ import obligo.node.deployment.Deployment.Role;
 import obligo.testbed.bench.check.Delays;
 import obligo.testbed.bench.check.Delays.Need;
 import obligo.testbed.bench.check.Histograms;
+import obligo.testbed.bench.drive.Part;
 import obligo.testbed.bench.gauge.Usage;
 import obligo.testbed.bench.plan.Phases;
 import org.HdrHistogram.Histogram;
@@ -85,6 +86,7 @@ public final class ResultsJson {
         "slowest",
         Documents.JSON.valueToTree(results.late().stream().limit(MOST_SLOWEST).toList()));
     addSagas(report.putObject("saga_delay_ms"));
+    addDrivers(report.putArray("drivers"));
     addProcesses(report.putArray("processes"));
     addCourse(report.putArray("course"));
     return report;
@@ -102,6 +104,21 @@ public final class ResultsJson {
       Histogram delays = results.during(Phases.Period.STEADY, Delays.Measure.DELAY_OF_SAGA, steps);
       if (delays.getTotalCount() > 0) {
         bySteps.set(steps + "_steps", percentiles(delays));
+      }
+    }
+  }
+
+  /**
+   * A folder's verdicts are timed only when the parts are merged, so no driver has their delays.
+   */
+  private void addDrivers(ArrayNode list) {
+    for (Part part : results.parts()) {
+      Histograms own = Results.assessmentIn(part).histograms();
+      ObjectNode driver = list.addObject().put("events", part.steady().events());
+      driver.set("machines", Documents.JSON.valueToTree(part.machines()));
+      driver.set("steady_ack_ms", percentiles(own.sum(STEADY, ACKNOWLEDGEMENT)));
+      if (part.unchecked() == null) {
+        driver.set("steady_delay_ms", percentiles(own.sum(STEADY, DELAY)));
       }
     }
   }
