@@ -2,7 +2,7 @@
 
 Each entry records one decision, run or bug: what the problem was, what was tried, and why one way was chosen. An entry describes the program as it was then. The [manual](../README.md#the-manual) describes the present.
 
-Entries about bugs are in [bugs/](bugs). The README's [known issues](../README.md#known-issues) link to those that are still open.
+Entries about bugs are in [bugs/](bugs). The [known issues](../docs/known-issues.md) link to those that are still open.
 
 In these entries, the *old core* or *default core* is the module `monitor`, which [has been deleted](the-switch.md), and the *new core* is `engine`. The *contract* is what Obligo [promises](../docs/promises.md) its clients. A *prototype* is a small program that was written to try a design, and was not kept.
 

@@ -1,7 +1,7 @@
 # Attacking totals, the gate and a hub's laggards
 
 A model that did not write them attacked [folding](folding-matches-as-they-come.md), [the gate](a-gate-for-ledgers.md#one-gate), [laggards](many-laggards.md) and [relays](relaying-between-hubs.md).
-It held them against V1 to V5, V8, D7, L4 and L5 of the [promises](../docs/promises.md). Each run was made once, with local journals, on four crowded cores.
+It held them against V1 to V5, V8, D7, L4 and L5 of the [promises](../docs/promise-checks.md). Each run was made once, with local journals, on four crowded cores.
 
 ## What broke
 

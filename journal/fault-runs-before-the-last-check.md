@@ -68,7 +68,7 @@ before that fix did not find it.
 
 ## Each promise's result at 718aee42
 
-The ids are those of [the promises](../docs/promises.md). "By hand" means that a model tried it from outside, with no program that repeats it.
+The ids are those of [the promises](../docs/promise-checks.md). "By hand" means that a model tried it from outside, with no program that repeats it.
 These had no check from outside: S3, S12, V20, T5, C7, C11, C12, R13, R14, R15, R16, A8, O12, O16, O17, B4, B6, B8, G6, K1, K2, K3, K4, K5, K6, K7, K8, K9, N6, N7, N8, N10, N11.
 
 | id | result | commit |

@@ -61,7 +61,7 @@ Each run had four cores of a machine whose load average was between 45 and 190 o
 | `storm-exact` | 583281 | 57,609 | held |
 | `storm-posts` on the old build, to compare | 583161 | 76,587 | held, with no `undecided` |
 
-The ids are those of [the list of promises](../docs/promises.md), which has all that the manual promises. The first five rows are the project's five promises.
+The ids are those of [the list of promises](../docs/promise-checks.md), which has all that the manual promises. The first five rows are the project's five promises.
 
 | promise | ids | judgement |
 | --- | --- | --- |

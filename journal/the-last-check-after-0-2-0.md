@@ -87,7 +87,7 @@ and were started again with it in place. `meridian-days` had the command of [the
 
 ## The promises
 
-The ids are those of [the promises](../docs/promises.md). "Held" means only that these records tested the promise and show no breach. It takes back none of the [known issues](../README.md#known-issues).
+The ids are those of [the promises](../docs/promise-checks.md). "Held" means only that these records tested the promise and show no breach. It takes back none of the [known issues](../README.md#known-issues).
 
 | outcome | promises | by |
 | --- | --- | --- |

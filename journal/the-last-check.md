@@ -106,7 +106,7 @@ The six Java programs needed three imports, since classes have moved. Those of W
 - Scenarios with no run on the default core: none. `growth` needs the new core.
 - These runs of the suite: `log-outage-local`, `far-sites`, `storm-routers`, `storm-halts`, `jabs-routers`, `jabs-far-sites`, `partition-routers`, `crash-routers`, `amend-rivals`, `pause-counts`, `storm-random`, `loss-gap-counts`, `closing-counts`, `loss-random`, `site-cut`, `site-lost-spanning`, `storm-money`, `storm-posts`, `disk-posts`, and all 36 of `hurried`.
 - On the new core, all that is not listed above, and so every attack and every reproduction.
-- A power loss, separate machines, the full size and the promises of traffic. A [promise](../docs/promises.md) whose check is a Java test or the simulator was not checked here.
+- A power loss, separate machines, the full size and the promises of traffic. A [promise](../docs/promise-checks.md) whose check is a Java test or the simulator was not checked here.
 
 ## Open bugs
 
