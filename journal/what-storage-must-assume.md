@@ -1,6 +1,6 @@
 # What storage must assume
 
-The README listed some losses as bugs that no design could avoid. Each is now [an assumption](../docs/faults.md#what-is-assumed). Most proofs give two runs that leave the same state in every process that still counts, and that need different answers.
+The README listed some losses as bugs that no design could avoid. Each is now [an assumption](../docs/promises.md#what-is-assumed). Most proofs give two runs that leave the same state in every process that still counts, and that need different answers.
 They show that the promise cannot be kept without the assumption. They do not show that Obligo loses as little as it might once the assumption fails; where it does not, that is said, and the README lists a known issue. The tests that show each case stay marked as expected to fail.
 
 ## Two bad disks
