@@ -57,6 +57,11 @@ final class Rows {
     return size;
   }
 
+  /** As {@link #size}, for one who reads none of them. */
+  int count() {
+    return size;
+  }
+
   long epoch(int row) {
     return cells[row * WIDTH + EPOCH];
   }

@@ -262,7 +262,7 @@ final class SlotFacts {
   }
 
   int size() {
-    return rows.size() + gaps.size();
+    return rows.count() + gaps.size();
   }
 
   void dropBefore(long epoch) {

@@ -5,18 +5,27 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import obligo.protocol.Coverage;
 
 /**
  * Counts, for an operator, the instances that wait for each node that is behind, or for their
- * rule's turn.
+ * rule's turn. This runs on the monitor's thread, and most of all when that is behind, so its work
+ * does not grow with the instances times the members of their groups.
  */
 public final class Waits {
   /** A node counts as behind once an answer is overdue by so many epochs. */
   public static final int OVERDUE_EPOCHS = 5;
+
+  /** A window that waits for more nodes than these is wide. */
+  private static final int FEW_NODES = 4;
+
+  /** After so many counts in wide windows, only their few latest nodes are counted. */
+  private static final int MOST_WIDE_COUNTS = 50_000;
 
   /** A node, how far it has answered, and the instances that wait for it by their rules' names. */
   public record Wait(int node, long through, Map<String, Long> instances, boolean isAtLeast) {}
@@ -30,6 +39,9 @@ public final class Waits {
   private final Int2ObjectMap<Tally> byNode = new Int2ObjectOpenHashMap<>();
   private final Map<String, Long> costly = new TreeMap<>();
   private final IntSet withUncounted = new IntOpenHashSet();
+  private final Set<String> waitingRules = new HashSet<>();
+  private int wideCounts;
+  private boolean isCut;
   private long begun;
   private String currentRule = "";
   private int currentInstances;
@@ -38,6 +50,7 @@ public final class Waits {
     Tally tally = tallyOf(node);
     tally.through = Math.min(tally.through, through);
     tally.instances.addTo(rule, instances);
+    waitingRules.add(rule);
   }
 
   /** Notes that more instances may wait for a node than are counted. */
@@ -64,16 +77,29 @@ public final class Waits {
     if (batch.isComplete(row) || batch.answeredThrough(row) >= to) {
       return;
     }
-    for (Coverage.Late late : batch.lateAt(row)) {
-      if (late.through() < to) {
-        addOnce(late.node(), late.through());
+    Coverage.Late[] late = batch.lateAt(row);
+    for (int i = 0; i < late.length && late[i].through() < to; i++) {
+      if (i >= FEW_NODES && !mayCountWide(1)) {
+        return;
       }
+      addOnce(late[i].node(), late[i].through());
     }
-    if (batch.through() < to) {
-      for (int node : batch.obligations().nodesOf(row)) {
+    int[] place = batch.obligations().nodesOf(row);
+    if (batch.through() < to && (place.length <= FEW_NODES || mayCountWide(place.length))) {
+      for (int node : place) {
         addOnce(node, batch.through());
       }
     }
+  }
+
+  private boolean mayCountWide(int nodes) {
+    if (wideCounts >= MOST_WIDE_COUNTS) {
+      isCut = true;
+      waitingRules.add(currentRule);
+      return false;
+    }
+    wideCounts += nodes;
+    return true;
   }
 
   private void addOnce(int node, long through) {
@@ -85,7 +111,7 @@ public final class Waits {
 
   /** Whether instances of this rule wait for some node. */
   public boolean has(String rule) {
-    return byNode.values().stream().anyMatch(tally -> tally.instances.containsKey(rule));
+    return waitingRules.contains(rule);
   }
 
   /** Adds instances that are late because of what their rule costs. */
@@ -108,7 +134,7 @@ public final class Waits {
                     node,
                     tallyOf(node).through,
                     new TreeMap<>(tallyOf(node).instances),
-                    withUncounted.contains(node)))
+                    isCut || withUncounted.contains(node)))
         .toList();
   }
 }

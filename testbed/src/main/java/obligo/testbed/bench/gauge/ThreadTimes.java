@@ -18,7 +18,7 @@ public final class ThreadTimes {
 
   /** What a thread works for, by the first 15 characters of its name. */
   public enum Job {
-    MONITOR("monitor .*|router-.*"),
+    MONITOR("monitor .*|router .*"),
     LINKS("monitoring-.*|handshakes"),
     STORAGE("\\d+@group.*|\\d+-server.*|(copy|writer|receiver|keeper)-.*|JvmPause.*"),
     CLIENTS("http.*|ForkJoinPool.*"),
