@@ -47,11 +47,16 @@ public final class Placement {
   /** What a process costs when idle, as the rate of events that would cost as much. */
   private static final double IDLE_EVENTS_PER_SECOND = 10_000;
 
+  /** A quiet process has only the quick compiler, and small batches. */
+  private static final double COST_OF_A_QUIET_EVENT = 1.6;
+
+  private static final double COST_OF_A_FURTHER_EVENT = 0.45;
+
   /** The room kept for a partition's leader, as a share of what the partition's nodes cost. */
-  private static final double HUB_SHARE = 0.16;
+  private static final double HUB_SHARE = 0.12;
 
   /** The same for a log process that leads no partition until another fails. */
-  private static final double FOLLOWER_SHARE = 0.03;
+  private static final double FOLLOWER_SHARE = 0.045;
 
   /** A node, the machine that its ledger sends to, and its rate, which is 0 if it is not known. */
   public record Home(String node, Machine machine, double eventsPerSecond) {
@@ -158,9 +163,15 @@ public final class Placement {
     return chosen;
   }
 
-  /** What a node's process costs, as a rate of events. */
+  /**
+   * What a node's process costs, as a rate of events. The figures were fitted to a run at full
+   * size: see journal/where-the-time-goes.md.
+   */
   public static double cost(double eventsPerSecond) {
-    return IDLE_EVENTS_PER_SECOND + eventsPerSecond;
+    double quiet = Math.min(eventsPerSecond, BUSY_EVENTS_PER_SECOND);
+    return IDLE_EVENTS_PER_SECOND
+        + COST_OF_A_QUIET_EVENT * quiet
+        + COST_OF_A_FURTHER_EVENT * (eventsPerSecond - quiet);
   }
 
   private static int partitionsFor(int nodesOfSite, int nodes, int sites, int wanted) {
