@@ -35,8 +35,9 @@ class BenchTest {
         .isEqualTo(verdicts.get("expected").integer() - verdicts.get("undecided").integer())
         .isGreaterThan(10_000);
     JsonNode tree = new ObjectMapper().readTree(Files.readString(file));
-    assertThat(tree.at("/drivers/0/steady_delay_ms/max"))
-        .isEqualTo(tree.get("steady_delay_ms").get("max"));
+    assertThat(tree.get("processes").valueStream().filter(it -> it.has("steady_delay_ms")))
+        .hasSize(4)
+        .allMatch(node -> node.get("steady_ack_ms").get("count").asInt() == 20);
     if (OS.LINUX.isCurrentOs()) {
       assertThat(List.of("monitor", "links", "storage", "clients"))
           .allMatch(job -> tree.get("threads").get(job).asDouble() > 0);

@@ -122,6 +122,7 @@ public final class Checker {
     long millis = millisSinceEnd.applyAsLong(decidable);
     early += millis < 0 ? 1 : 0;
     delays.verdict(decidable, verdict, need, Math.max(0, millis));
+    delays.atNode(Delays.Measure.DELAY_AT_NODE, name, decidable, millis);
     return millis;
   }
 

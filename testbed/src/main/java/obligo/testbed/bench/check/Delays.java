@@ -1,5 +1,8 @@
 package obligo.testbed.bench.check;
 
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
 import obligo.model.Verdict;
 import obligo.testbed.bench.plan.Phases;
 import org.HdrHistogram.Histogram;
@@ -18,7 +21,10 @@ public final class Delays {
     /** From the end of an epoch until a node acknowledged its batch. */
     ACKNOWLEDGEMENT,
     /** From the end of an epoch until the driver had handed its batch to the client. */
-    SENDING
+    SENDING,
+    /** Of one owner's steady verdicts, coarsely. */
+    DELAY_AT_NODE,
+    ACKNOWLEDGEMENT_AT_NODE
   }
 
   /** Whether an instance reads one of the nodes that were named for the run. */
@@ -35,6 +41,7 @@ public final class Delays {
   // The histograms again, by number: looking one up by label is too slow for every verdict.
   private final Histogram[] byPeriod = new Histogram[Phases.Period.values().length * KINDS];
   private final Histogram[] byStep;
+  private final Map<Measure, Map<String, Histogram>> byNode = new EnumMap<>(Measure.class);
 
   private long worst;
 
@@ -45,6 +52,11 @@ public final class Delays {
 
   public static String stepLabel(int step) {
     return "step" + step;
+  }
+
+  /** Labels have no spaces, and a node may have the name of any other label. */
+  public static String nodeLabel(String node) {
+    return "node:" + node.replace(' ', '-');
   }
 
   /** Takes a verdict that is met or broken. */
@@ -71,6 +83,16 @@ public final class Delays {
     histograms
         .at(Histograms.FINE, Measure.DELAY_OF_SAGA, phases.periodOf(decidable), ruleSteps)
         .recordValue(millis);
+  }
+
+  /** Takes a verdict or an acknowledgement once more, under the name of its node. */
+  public synchronized void atNode(Measure measure, String node, long epoch, long millis) {
+    if (phases.periodOf(epoch) == Phases.Period.STEADY) {
+      byNode
+          .computeIfAbsent(measure, _ -> new HashMap<>())
+          .computeIfAbsent(node, _ -> histograms.at(Histograms.COARSE, measure, nodeLabel(node)))
+          .recordValue(Math.max(0, millis));
+    }
   }
 
   public synchronized long takeWorst() {

@@ -6,6 +6,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.zip.DataFormatException;
 import obligo.model.BadInput;
@@ -24,6 +25,11 @@ public final class Histograms {
   /** The one histogram with exactly these labels. */
   Histogram at(int digits, Object... labels) {
     return byLabels.computeIfAbsent(texts(labels), _ -> new Histogram(digits));
+  }
+
+  /** The one histogram with exactly these labels, if there is one. */
+  public Optional<Histogram> find(Object... labels) {
+    return Optional.ofNullable(byLabels.get(texts(labels)));
   }
 
   /** The sum of the histograms that have all these labels. */

@@ -124,9 +124,9 @@ public final class RecordCheck {
     early += millis < 0 && !mayBeEarly ? 1 : 0;
     long epoch = Math.min(decidable, phases.epochs() - 1);
     delays.verdict(epoch, verdict, Delays.Need.INDEPENDENT, Math.max(0, millis));
+    String owner = instance.triggered() ? rules.topology().nodes().get(instance.node()) : "no node";
+    delays.atNode(Delays.Measure.DELAY_AT_NODE, owner, epoch, millis);
     if (millis > Late.PROMISED_MS) {
-      String owner =
-          instance.triggered() ? rules.topology().nodes().get(instance.node()) : "no node";
       late.merge(
           new OwnerAndStep(instance.node(), phases.stepOf(epoch)),
           new Late(owner, 1, millis, epoch, instance.rule(), instance.epoch(), instance.index()),

@@ -116,7 +116,8 @@ public final class Driver implements AutoCloseable {
   }
 
   private void feed(int node, Ledger ledger) {
-    var feeder = new Feeder(playback.sourceOf(node, ledger, crew), ledger, run.phases(), schedule);
+    Feeder.Source source = playback.sourceOf(node, ledger, crew);
+    var feeder = new Feeder(nodes.get(node), source, ledger, run.phases(), schedule);
     feeders.add(feeder);
     crew.start("feeding " + nodes.get(node), () -> feeder.send(batchDelays));
   }

@@ -31,6 +31,7 @@ final class Feeder {
     }
   }
 
+  private final String node;
   private final Source source;
   private final Ledger ledger;
   private final Phases phases;
@@ -40,7 +41,8 @@ final class Feeder {
   private volatile boolean done;
   private long weighedEpochs;
 
-  Feeder(Source source, Ledger ledger, Phases phases, Schedule schedule) {
+  Feeder(String node, Source source, Ledger ledger, Phases phases, Schedule schedule) {
+    this.node = node;
     this.source = source;
     this.ledger = ledger;
     this.phases = phases;
@@ -100,6 +102,10 @@ final class Feeder {
   private void time(CompletableFuture<?> saved, long epoch, Delays delays) {
     delays.batch(Measure.SENDING, epoch, schedule.millisSinceEnd(epoch));
     saved.thenRun(
-        () -> delays.batch(Measure.ACKNOWLEDGEMENT, epoch, schedule.millisSinceEnd(epoch)));
+        () -> {
+          long millis = schedule.millisSinceEnd(epoch);
+          delays.batch(Measure.ACKNOWLEDGEMENT, epoch, millis);
+          delays.atNode(Measure.ACKNOWLEDGEMENT_AT_NODE, node, epoch, millis);
+        });
   }
 }

@@ -62,7 +62,7 @@ public final class Results {
             .orElseThrow();
   }
 
-  static Assessment assessmentIn(Part part) {
+  private static Assessment assessmentIn(Part part) {
     var histograms = new Histograms();
     histograms.addEncoded(part.histograms());
     return new Assessment(part.findings(), histograms, part.late(), Optional.empty());
@@ -77,10 +77,6 @@ public final class Results {
             .map(all -> new RecordCheck(all, run().phases()));
     check.ifPresent(checker);
     return check.map(RecordCheck::assessment);
-  }
-
-  List<Part> parts() {
-    return parts;
   }
 
   Optional<String> checksum() {

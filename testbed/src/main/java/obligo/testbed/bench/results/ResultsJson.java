@@ -19,7 +19,6 @@ import obligo.node.deployment.Deployment.Role;
 import obligo.testbed.bench.check.Delays;
 import obligo.testbed.bench.check.Delays.Need;
 import obligo.testbed.bench.check.Histograms;
-import obligo.testbed.bench.drive.Part;
 import obligo.testbed.bench.gauge.Usage;
 import obligo.testbed.bench.plan.Phases;
 import org.HdrHistogram.Histogram;
@@ -86,7 +85,6 @@ public final class ResultsJson {
         "slowest",
         Documents.JSON.valueToTree(results.late().stream().limit(MOST_SLOWEST).toList()));
     addSagas(report.putObject("saga_delay_ms"));
-    addDrivers(report.putArray("drivers"));
     addProcesses(report.putArray("processes"));
     addCourse(report.putArray("course"));
     return report;
@@ -108,24 +106,10 @@ public final class ResultsJson {
     }
   }
 
-  /**
-   * A folder's verdicts are timed only when the parts are merged, so no driver has their delays.
-   */
-  private void addDrivers(ArrayNode list) {
-    for (Part part : results.parts()) {
-      Histograms own = Results.assessmentIn(part).histograms();
-      ObjectNode driver = list.addObject().put("events", part.steady().events());
-      driver.set("machines", Documents.JSON.valueToTree(part.machines()));
-      driver.set("steady_ack_ms", percentiles(own.sum(STEADY, ACKNOWLEDGEMENT)));
-      if (part.unchecked() == null) {
-        driver.set("steady_delay_ms", percentiles(own.sum(STEADY, DELAY)));
-      }
-    }
-  }
-
   private void addProcesses(ArrayNode list) {
     for (Usage usage : results.processes()) {
-      list.addObject()
+      ObjectNode process = list.addObject();
+      process
           .put("name", usage.name())
           .put("steady_cores", round(results.steadyCores(usage)))
           .put("max_rss_mib", usage.maxRssMib())
@@ -136,7 +120,16 @@ public final class ResultsJson {
           .put("restarts", usage.restarts())
           .put("missed_samples", usage.missedSamples())
           .set("threads", threads(List.of(usage)));
+      addOfNode(process, "steady_ack_ms", Delays.Measure.ACKNOWLEDGEMENT_AT_NODE, usage.name());
+      addOfNode(process, "steady_delay_ms", Delays.Measure.DELAY_AT_NODE, usage.name());
     }
+  }
+
+  private void addOfNode(ObjectNode process, String member, Delays.Measure measure, String node) {
+    results
+        .histograms()
+        .find(measure, Delays.nodeLabel(node))
+        .ifPresent(millis -> process.set(member, percentiles(millis)));
   }
 
   private ObjectNode threads(List<Usage> processes) {
