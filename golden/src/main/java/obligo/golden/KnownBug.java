@@ -14,9 +14,9 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
 
 /**
- * Marks a test that shows a bug of the README's known issues, or what happens where an assumption
- * of {@code docs/promises.md} fails. The test runs, and the one failure that it names is reported
- * as a skip. Any other failure fails the build, and so does a pass.
+ * Marks a test that shows a bug of {@code docs/known-issues.md}, or what happens where an
+ * assumption of {@code docs/promises.md} fails. The test runs, and the one failure that it names is
+ * reported as a skip. Any other failure fails the build, and so does a pass.
  */
 @Tag("known-bug")
 @Target(ElementType.METHOD)
@@ -55,7 +55,7 @@ public @interface KnownBug {
     public void afterTestExecution(ExtensionContext context) {
       if (context.getExecutionException().isEmpty() && !bugOf(context).race()) {
         throw new AssertionError(
-            "this test passes, so take away its @KnownBug and the README's line");
+            "this test passes, so take away its @KnownBug and its known issue");
       }
     }
 
