@@ -29,8 +29,20 @@ class FormatTest {
           "token-file.1");
   private static final List<String> SENT_AT_LEVEL_1 =
       List.of("link.4", "replication.3", "monitor-packets.15");
+
+  /** Only processes of the old core spoke these. None was stored, so nothing reads them now. */
+  private static final List<String> SENT_BY_THE_OLD_CORE =
+      List.of(
+          "monitor-packets.16",
+          "monitor-packets.17",
+          "monitor-packets.18",
+          "monitor-packets.19",
+          "monitor-packets.20");
+
   private static final List<String> SENT_LATER =
       List.of(
+          "monitor-frames.1",
+          "monitor-frames.2",
           "monitor-frames.4",
           "monitor-frames.5",
           "monitor-frames.6",
@@ -55,12 +67,24 @@ class FormatTest {
               Stream.of(
                       KEPT_AT_LEVEL_1,
                       SENT_AT_LEVEL_1,
+                      SENT_BY_THE_OLD_CORE,
                       SENT_LATER,
                       readableIds(),
                       List.of("clusters"))
                   .flatMap(List::stream)
                   .distinct()
                   .toList());
+    }
+  }
+
+  @Test
+  void aProcessThatSpeaksTheOldCoresPacketsIsRefusedByNamingThem() {
+    String ours = Format.manifest(Format.Scope.BETWEEN_PROCESSES);
+    for (String id : SENT_BY_THE_OLD_CORE) {
+      assertThatThrownBy(
+              () -> Format.requireManifest(ours + " " + id, Format.Scope.BETWEEN_PROCESSES))
+          .isInstanceOf(UnreadableData.class)
+          .hasMessageContaining("[" + id + "]");
     }
   }
 
