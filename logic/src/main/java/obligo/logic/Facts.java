@@ -212,6 +212,17 @@ public final class Facts {
     return slot(slot).size();
   }
 
+  /** About how many of them a formula visits that reads no epoch before this one. */
+  public int sizeReadFrom(long epoch) {
+    int sum = 0;
+    for (int slot = 0; slot < size; slot++) {
+      // Only counts are found by their epochs alone.
+      boolean mayReadAll = slots[slot].isOfState() || slots[slot].hasEvents();
+      sum += slots[slot].size() - (mayReadAll ? 0 : slots[slot].rows().firstFrom(epoch));
+    }
+    return sum;
+  }
+
   /** A running count of the work that does not follow from the number of facts. */
   public long workOnStandIns() {
     return workOnStandIns;

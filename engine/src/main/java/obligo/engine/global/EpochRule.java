@@ -3,24 +3,38 @@ package obligo.engine.global;
 import static java.util.Objects.requireNonNull;
 import static obligo.model.Epochs.FOREVER;
 
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import obligo.engine.rules.Plans;
 import obligo.logic.Evaluator;
 import obligo.logic.Residual;
+import obligo.logic.SlotUse;
 import obligo.model.Verdict;
 import obligo.planner.Plan;
 import obligo.verdicts.pending.PendingInstances;
 import org.jspecify.annotations.Nullable;
 
-/** A rule of {@code on epoch}. Its instances are runs of epochs, and are judged all at once. */
+/**
+ * A rule of {@code on epoch}. Its instances are runs of epochs, and all that read some news are
+ * judged at once. So those that wait for a silent node cost nothing while it is silent.
+ */
 final class EpochRule extends GlobalRule {
   private record Proved(long last, Verdict verdict) {}
 
   /** The first epoch of each run of open instances, by its last. */
   private final NavigableMap<Long, Long> open = new TreeMap<>();
 
+  /** How many epochs before and after its own an instance reads, or {@code FOREVER}. */
+  private final long readsBack;
+
+  private final long readsAhead;
+
+  /** The facts prove no verdict of an open instance before this epoch. */
+  private long firstToJudge;
+
+  private int factsRead;
   private long start;
   private long end = FOREVER;
   private int allowance;
@@ -28,6 +42,9 @@ final class EpochRule extends GlobalRule {
 
   EpochRule(int version, int number, Plan plan, PendingInstances pending, long pastEpochs) {
     super(version, number, plan, pending, pastEpochs);
+    List<SlotUse> uses = SlotUse.of(rule().formula(), 0, 0);
+    readsBack = uses.stream().mapToLong(use -> -use.first()).reduce(0, Math::max);
+    readsAhead = uses.stream().mapToLong(SlotUse::last).reduce(0, Math::max);
   }
 
   @Override
@@ -43,7 +60,18 @@ final class EpochRule extends GlobalRule {
   void declared(long first, long last) {
     Long joined = open.remove(first - 1);
     open.put(last, joined == null ? first : joined);
+    firstToJudge = Math.min(firstToJudge, first);
     wake();
+  }
+
+  @Override
+  void noteFactsFrom(long epoch) {
+    firstToJudge = Math.clamp(epoch - readsAhead, 0, firstToJudge);
+  }
+
+  @Override
+  int factsRead() {
+    return factsRead;
   }
 
   @Override
@@ -65,11 +93,12 @@ final class EpochRule extends GlobalRule {
   int decide(int most, @Nullable String whyEnded) {
     allowance = most;
     NavigableMap<Long, Proved> proved = new TreeMap<>();
+    long firstJudged = Math.max(oldest().epoch(), whyEnded == null ? firstToJudge : 0);
     if (!open.isEmpty()) {
       new Evaluator()
           .verdicts(
               rule().formula(),
-              oldest().epoch(),
+              firstJudged,
               open.lastKey(),
               facts,
               (from, to, verdict) -> proved.put(from, new Proved(to, verdict)));
@@ -88,7 +117,22 @@ final class EpochRule extends GlobalRule {
     if (allowance < most) {
       oldest().trim(facts);
     }
+    firstToJudge = firstHeldBack(proved);
+    factsRead = facts.sizeReadFrom(firstJudged - readsBack);
     return most - allowance;
+  }
+
+  /**
+   * The first of these instances that is still open, for want of allowance or of the log's room.
+   */
+  private long firstHeldBack(NavigableMap<Long, Proved> proved) {
+    for (Map.Entry<Long, Proved> each : proved.entrySet()) {
+      Map.Entry<Long, Long> run = open.ceilingEntry(each.getKey());
+      if (run != null && run.getValue() <= each.getValue().last()) {
+        return Math.max(run.getValue(), each.getKey());
+      }
+    }
+    return FOREVER;
   }
 
   private void give(long from, long to, Verdict verdict, @Nullable String reason) {

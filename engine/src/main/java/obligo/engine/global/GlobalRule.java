@@ -90,6 +90,14 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
 
   abstract boolean isOver();
 
+  /** Notes that the facts have changed, in no epoch before this one. */
+  void noteFactsFrom(long epoch) {}
+
+  /** How many facts {@link #decide} has last read, by estimate. */
+  int factsRead() {
+    return facts.size();
+  }
+
   /** How many runs of epochs its open instances make. The log keeps each by itself. */
   int runs() {
     return 1;
@@ -131,6 +139,7 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
   void follow(Plans plans) {
     lastChance = plans.lastChance(version, number);
     isAbandoned = plans.isAbandoned(version, number);
+    noteFactsFrom(0);
     wake();
   }
 
@@ -158,7 +167,7 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
             : readers.stream()
                 .mapToLong(SlotReader::throughInStep)
                 .reduce(pending.next() - 1, Math::min);
-    return 1L + given + facts.size();
+    return 1L + given + factsRead();
   }
 
   /** The heap that its facts take, by estimate. */
@@ -206,6 +215,7 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
   }
 
   private void askNewSlots(Asker asker) {
+    noteFactsFrom(0);
     long[] first = oldest().keepFrom(facts);
     for (; slotsAsked < first.length; slotsAsked++) {
       Lookup lookup = withSteps.lookups().get(slotsAsked);

@@ -25,6 +25,7 @@ final class SlotReader {
   private final long to;
   private final Int2IntMap stateAtNode = new Int2IntOpenHashMap(2);
   private final Runnable leave;
+  private Coverage told = Coverage.NOTHING;
   private int sizeAfterAddingUp;
 
   SlotReader(
@@ -57,6 +58,7 @@ final class SlotReader {
     if (epoch > last()) {
       return;
     }
+    rule.noteFactsFrom(epoch);
     if (!(lookup.query() instanceof Query.Events events)) {
       int was = stateAtNode.put(node, (int) value);
       int on = Boolean.compare(value == Matches.ON, was == Matches.ON);
@@ -74,20 +76,35 @@ final class SlotReader {
   /** Ends an answer, which has moved the coverage too. */
   void take(List<Gap> gaps) {
     if (lookup.query() instanceof Query.Events) {
-      gaps.forEach(
-          gap -> rule.facts.gap(lookup.slot(), gap.node(), Math.max(from, gap.from()), gap.to()));
+      for (Gap gap : gaps) {
+        rule.facts.gap(lookup.slot(), gap.node(), Math.max(from, gap.from()), gap.to());
+        rule.noteFactsFrom(gap.from());
+      }
     }
     rule.wake();
   }
 
   /** Tells the facts how far the nodes have answered. */
   void tellCoverage() {
+    noteHowCoverageMoved(batch.coverage());
     long through = Math.min(Math.max(from - 1, batch.coverage().through()), last());
     rule.facts.heard(lookup.slot(), through);
     for (Coverage.Late late : batch.coverage().late()) {
       if (Math.max(from - 1, late.through()) < through) {
         rule.facts.late(lookup.slot(), late.node(), Math.max(from - 1, late.through()));
       }
+    }
+  }
+
+  private void noteHowCoverageMoved(Coverage now) {
+    noteMove(told.through(), now.through());
+    now.forEachFormerlyLate(told.late(), (late, through) -> noteMove(late.through(), through));
+    told = now;
+  }
+
+  private void noteMove(long before, long after) {
+    if (after > before) {
+      rule.noteFactsFrom(before + 1);
     }
   }
 

@@ -110,6 +110,33 @@ class GlobalOwnerTest {
   }
 
   @Test
+  void instancesThatWaitForALateNodeAreJudgedAgainOnlyWhenItAnswers() {
+    Hub hub = new Hub("rule steady on epoch expect count[0,2](tick at a) == 3");
+    hub.owner.progress(1 << 30, 0);
+    List<Long> work = new ArrayList<>();
+    for (long epoch = 0; epoch < 100; epoch++) {
+      var matches = new Matches();
+      matches.add(0, 0, epoch, 1);
+      var coverage = new Coverage(epoch, List.of(new Coverage.Late(0, -1)));
+      hub.listeners.getFirst().answered(new Answers(matches, List.of(), coverage));
+      long before = hub.owner.workDone();
+      hub.owner.progress(1 << 30, 0);
+      work.add(hub.owner.workDone() - before);
+    }
+    assertThat(work.subList(10, 100)).containsOnly(work.get(10));
+    assertThat(hub.pending.openInstances()).isEqualTo(100);
+
+    var further = new Coverage(99, List.of(new Coverage.Late(0, 49)));
+    hub.listeners.getFirst().answered(Answers.silence(further));
+    hub.owner.progress(1 << 30, 0);
+    assertThat(hub.pending.openInstances()).isEqualTo(52);
+
+    hub.listeners.getFirst().answered(Answers.silence(Coverage.of(99)));
+    hub.owner.progress(1 << 30, 0);
+    assertThat(hub.pending.openInstances()).isEqualTo(2);
+  }
+
+  @Test
   void aRuleThatEndsWhileTheLogIsFullStillGivesWhatIsProved() {
     Hub hub = new Hub("rule soon on epoch expect eventually[0,2] tick at a");
     Plans plans = new Plans(hub.pending.rulebook(), new PlanCache(0, 0), (_, _) -> {});
