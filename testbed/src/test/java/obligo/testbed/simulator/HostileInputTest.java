@@ -32,6 +32,17 @@ class HostileInputTest {
   }
 
   @Test
+  void rulesOfEveryEpochThatWaitForASilentLedgerDelayNoCanary() {
+    assertThat(new HostileRun(10_000_000_222L).run().violations()).isEmpty();
+  }
+
+  /** With this seed the store still has rows of the canary's instances after their verdicts. */
+  @Test
+  void aRuleIsNotCalledCostlyForInstancesThatHaveTheirVerdicts() {
+    assertThat(new HostileRun(10_000_000_218L).run().violations()).isEmpty();
+  }
+
+  @Test
   void longDeadlinesAreRefusedBeforeTheyFillASettlerOrTheirOwner() {
     assertAttacksFail(Attack.LONG_DEADLINE, Attack.LONG_DEADLINE_AT_HOME);
   }

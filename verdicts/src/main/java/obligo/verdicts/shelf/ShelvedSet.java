@@ -112,9 +112,14 @@ public final class ShelvedSet {
     chosen = rulesAt;
   }
 
+  /** False if the instance is certainly not on the shelf. */
+  public boolean mayHave(ShelfKey key) {
+    return !key.isBefore(standing.first()) && key.isBefore(end);
+  }
+
   /** Gives an instance a verdict, unless it turns out not to be shelved or to have one already. */
   public void decide(ShelfKey key, Verdict verdict, @Nullable Evidence given) {
-    if (!key.isBefore(standing.first()) && key.isBefore(end)) {
+    if (mayHave(key)) {
       unreported.add(new Decision(key, verdict, pending.toLog(verdict, given)));
       open--;
     }

@@ -230,7 +230,7 @@ public final class DurableOwner {
         InstanceTable.Page unasked = instances.scan(asked.heard().cursor().end(), end, limit);
         unasked.rows().forEach(each -> due.add(each.instance()));
         due.stream()
-            .filter(id -> id.isBefore(end))
+            .filter(id -> id.isBefore(end) && mayBeOpen(id))
             .forEach(id -> countWait(id, asked, epoch, waits));
         left -= due.size();
         if (peeked.size() >= limit || !unasked.isLast()) {
@@ -246,6 +246,11 @@ public final class DurableOwner {
           .filter(each -> each.getValue() >= COSTLY_ROWS)
           .forEach(each -> waits.addCostly(each.getKey(), each.getValue()));
     }
+  }
+
+  /** A row outlives its instance if another path has judged that first. */
+  private boolean mayBeOpen(InstanceId id) {
+    return pendingWith(id) != null || shelved.mayHave(shelfKeyOf(id));
   }
 
   /** Whether it is this owner that has yet to take a node's news, or to put that into the rows. */
@@ -451,12 +456,23 @@ public final class DurableOwner {
       ownFailures++;
     }
     Evidence evidence = decision.evidence();
-    EpochInstances open = pending.epochInstances(id.epoch());
-    int slot = open == null ? -1 : open.slotOf(id.entry(), id.rule());
-    if (open != null && slot >= 0 && open.isOpen(id.entry(), slot)) {
+    EpochInstances open = pendingWith(id);
+    if (open != null) {
+      int slot = open.slotOf(id.entry(), id.rule());
       pending.decide(open, id.entry(), slot, decision.verdict(), evidence, decision.basis());
     } else {
-      shelved.decide(new ShelfKey(id.epoch(), id.entry(), id.rule()), decision.verdict(), evidence);
+      shelved.decide(shelfKeyOf(id), decision.verdict(), evidence);
     }
+  }
+
+  /** The instances of its epoch in the pending set, if it is open there. */
+  private @Nullable EpochInstances pendingWith(InstanceId id) {
+    EpochInstances open = pending.epochInstances(id.epoch());
+    int slot = open == null ? -1 : open.slotOf(id.entry(), id.rule());
+    return open != null && slot >= 0 && open.isOpen(id.entry(), slot) ? open : null;
+  }
+
+  private static ShelfKey shelfKeyOf(InstanceId id) {
+    return new ShelfKey(id.epoch(), id.entry(), id.rule());
   }
 }
