@@ -35,14 +35,14 @@ The third is the only one in which late events cross a lane's threads. A refund 
 | 88.9 | the last word on which events are declared was 4 s old, so four posts with a record to pass over were refused |
 | 90.2 to 93.2 | the sources waited a second `retry`, for those refusals |
 
-A word is renewed when it is a second old, so it outlasts a failover of only 3 s, whereas grants allow for 5 s. Busy cores make such a failover likelier. **This is still open.**
+A word is renewed when it is a second old, so it outlasts a failover of only 3 s, whereas grants allow for 5 s. Busy cores make such a failover likelier.
 
 | option | result |
 | --- | --- |
-| `Schemas.LATELY_MS` at 6 s | The same seed then kept every promise, on cores over 90% busy. No post was refused for the control log, and the worst delay in that pause fell from 6.2 s to 3.4 s. It was not kept, for the reason below |
+| `Schemas.LATELY_MS` at 6 s | The same seed then kept every promise, on cores over 90% busy. No post was refused for the control log, and the worst delay in that pause fell from 6.2 s to 3.4 s. It was not kept at first, for the reason below |
 | hold the post back in place of refusing it | not tried, since a source cannot see a post that hangs |
 
-The word's age also bounds [how long a new rule can lose its first triggers](bugs/a-rule-started-where-its-triggers-were-passed-over.md#still-open). A longer word would widen that, so it must be closed first.
+The word's age also bounded [how long a new rule could lose its first triggers](bugs/a-rule-started-where-its-triggers-were-passed-over.md#records-that-came-just-after-the-commit). A longer word would have widened that. Now that it is closed, a word lasts 6 s.
 
 ## The fault check's own changes
 

@@ -12,13 +12,35 @@ Found by a model that tested clients and Kafka.
 
 **Cost.** Such an `apply` must wait for the source's seals, and gets status 503 while that source is away.
 
-## Still open
+## Records that came just after the commit
 
-`apply` checks only what has been passed over so far. After the commit, a process goes on passing records over on its last word from the control log: for up to about a second, or 4 s if it is cut off. If one change declares an event and adds a rule that it triggers, the rule starts about 5 s after the last sealed epoch, and so can cover those records.
+`apply` checked only what had been passed over so far. After the commit, a process went on passing records over on its last word from the control log: for up to about a second, or 4 s if it was cut off. If one change declares an event and adds a rule that it triggers, the rule starts about 5 s after the last sealed epoch, and so can cover those records.
 
-A model showed it on real processes, with a lateness of 10 s and no fault. It posted the first 20 records of the new type from the moment of the commit. Three were answered with `passed_over: 1`, seven seconds after the rule's start, and the rule gave 17 verdicts. No test in the project shows it.
+A model showed it on real processes, with a lateness of 10 s and no fault. It posted the first 20 records of the new type from the moment of the commit. Three were answered with `passed_over: 1`, seven seconds after the rule's start, and the rule gave 17 verdicts. `FirstTriggersTest` showed the same at its first try, for a post and for a topic.
 
-**Way round.** Apply the declaration first and the rule afterwards, or send the new event only once the change is answered.
+The options were weighed by reading, and only the last was built.
+
+| way | trouble |
+| --- | --- |
+| Refuse such a change, as one that reads a new event is | It refuses what nearly always works. And a post that was read before the declaration could still be saved after the second change |
+| Start the rule later than any word can last | A word lasts by the clock, and a rule starts by epochs. A cluster that is reading a backlog would wait hours for the change, and a writer's clock may be a minute ahead |
+| Hold words back, and wait until the old ones have run out | Every source would refuse its posts meanwhile, and a process that is paused after its check escapes |
+| Have each new leader ask for a new word | It needs no stored item. But if one process led both the source and the control log, the successor would refuse posts until that log is back |
+| **Have the sources promise before the commit, in their journals** | Format level 11, and one more round of requests for such a change |
+
+**Fix.** It rests on no clock's rate.
+
+1. The control log's leader stops giving words (`ControlReplica.amendAfter`). It goes on once the change is committed, has failed, or its term has ended. The change can be made only in that term, so another leader's word is safe too.
+2. Each source that a new rule or state needs an added event from saves how many types to expect (`ExpectedTypes`). It then answers how far it has passed each type over, and the change is refused if that is within the rule's time. A deposed leader can save nothing, and so promises nothing.
+3. A source takes a post that passes something over only if it was read with that many types, or on a word that was asked for after the promise. A new leader counts its own start as the promise's time. The check is on the source's thread, so a pause cannot come between it and the entry. A post that fails it is read again within its request, on a new word.
+
+So a record is either passed over before the promise, and stops the change, or is read once the change is decided.
+
+Working this out showed two more ways in which the report fell short. Both need a node that is ahead of the verdict log, so that a rule starts among sealed epochs. A late record that was passed over was not noted at all. And a new leader took the entries that the journal had dropped for none. It now reports every sealed epoch for a type that it had not vouched for.
+
+**Tests.** `FirstTriggersTest`, with a leader that stops between the promise and the commit, and four in `LiveSourceTest`.
+
+**Cost.** While such a change is made, posts with a record to pass over wait at the sources that it needs, and get status 503 after about 3 s. A word may now [last 6 s](../attacking-lanes-and-workers.md#a-paused-leader-of-the-control-log-held-sources-up-twice), so an `apply` that declares an event answers after 6 s, and no longer 4 s.
 
 ## restore-rules, since fixed
 

@@ -42,9 +42,10 @@ public enum Format {
    * exact, and one match of a count may be the total of several epochs. It adds to a position its
    * writers' habits and tokens, and the machines' monotonic clocks. Version 11 says which late
    * events may repeat those of a lost journal, and in a position until when. From version 11 a
-   * position may say which version of the rules its settings are from.
+   * position may say which version of the rules its settings are from. From version 12 it may say
+   * how many types of events a change of the rules is about to declare.
    */
-  JOURNAL(Scope.STORED, 'J', 2, 11),
+  JOURNAL(Scope.STORED, 'J', 2, 12),
 
   /**
    * What owners send to the verdict log, and the state machine's state in a snapshot. Records refer
@@ -148,7 +149,7 @@ public enum Format {
    * Numbers the sets of formats that releases have written. A release opens a folder of its own
    * level or any earlier one, and refuses a later one.
    */
-  public static final int LEVEL = 10;
+  public static final int LEVEL = 11;
 
   /** The manifests of level 1 name no level. */
   private static final Pattern NAMED_LEVEL = Pattern.compile("level\\.(\\d{1,9}) ");

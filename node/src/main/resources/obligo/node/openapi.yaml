@@ -263,6 +263,23 @@ paths:
         "503": {$ref: "#/components/responses/Later"}
         4XX: {$ref: "#/components/responses/Refused"}
 
+  /v1/inquiries/passed-over:
+    post:
+      operationId: inquirePassedOver
+      tags: [internal]
+      summary: A step of a change of the rules, in which a source promises to save the events that it declares. Its form may change.
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [node, types]}
+            example: {node: a, types: 2}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {type: object, required: [last_passed_over]}}}}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
   /v1/inquiries/open:
     post:
       operationId: inquireOpen

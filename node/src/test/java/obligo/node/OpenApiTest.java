@@ -243,7 +243,7 @@ class OpenApiTest {
     } else if (operation.template.startsWith("/v1/sinks")) {
       to = "log-0";
     }
-    if (operation.template.matches(".*/(events|topic|skip|sinks/.*|writers/.*)")) {
+    if (operation.template.matches(".*/(events|topic|skip|passed-over|sinks/.*|writers/.*)")) {
       servers = withSources;
       boolean isOwnLedger =
           operation.path().startsWith("/v1/nodes/c/")

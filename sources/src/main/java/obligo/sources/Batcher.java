@@ -110,6 +110,21 @@ public final class Batcher {
     addedTypes().forEach(type -> passedOverTypes.noteDeclared(type.name()));
   }
 
+  /**
+   * For a new leader. No entry need be left of what was passed over in the epochs that have ended,
+   * and a rule can start among those if the node is ahead of the verdict log.
+   */
+  void noteForgottenEntries() {
+    // By arrival, a record that is older than the first open epoch belongs to that.
+    long through = context.source().isByArrival() ? nextEpoch : nextEpoch - 1;
+    for (EventType type : addedTypes().toList()) {
+      passedOverTypes.noteDeclared(type.name());
+      passedOverTypes.note(
+          type.name().hashCode(), Math.min(through, knownTypes.firstEpochOf(type.id()) - 1));
+    }
+    passedOverTypes.noteUnknownThrough(through);
+  }
+
   private Stream<EventType> addedTypes() {
     return context.newest().get().types().stream().skip(context.first().types().size());
   }
@@ -286,6 +301,8 @@ public final class Batcher {
         unplaced.add(record);
       } else if (epoch >= nextEpoch) {
         addTo(onTime, record, writer);
+      } else if (record.flaw() == null && record.timeNs() != SourceRecord.NO_TIME) {
+        passedOverTypes.note(record.type().hashCode(), isByArrival ? nextEpoch : epoch);
       }
     }
     requireRoomForIds(freshIds.size(), repeated > 0);

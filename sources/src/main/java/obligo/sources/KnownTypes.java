@@ -30,7 +30,15 @@ public final class KnownTypes {
 
   /** Whether rules may take a seal of that epoch for the absence of an added type. */
   boolean vouchesFor(int type, long epoch) {
-    return steps.stream().anyMatch(step -> type < step.types && epoch >= step.fromEpoch);
+    return epoch >= firstEpochOf(type);
+  }
+
+  /** The first epoch that it {@link #vouchesFor}, or {@code Long.MAX_VALUE}. */
+  long firstEpochOf(int type) {
+    return steps.stream()
+        .filter(step -> type < step.types)
+        .mapToLong(Step::fromEpoch)
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   List<Step> steps() {

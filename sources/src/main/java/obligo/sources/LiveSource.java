@@ -2,6 +2,7 @@ package obligo.sources;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -386,6 +387,27 @@ public final class LiveSource {
   /** It goes by these {@link Widenings}, which its next entry says. */
   public void noteWidenings(Collection<Long> versionIds) {
     state.widenings.note(versionIds, batcher.firstEmptyEpoch());
+  }
+
+  /**
+   * Promises to pass no record over that has one of so many types, which its next entry says.
+   * Returns how far it has done so, as {@link PassedOverTypes}.
+   */
+  public Map<Integer, Long> expectTypes(int types) {
+    state.expectedTypes.raiseTo(types);
+    return batcher.passedOverTypes().lastEpochs();
+  }
+
+  /**
+   * Whether it may {@link #take} a post with records that were passed over when so many types were
+   * known.
+   *
+   * @param isConfirmed whether the control log has said that there are no more, and was asked after
+   *     this term began and after the last call of {@link #expectTypes}
+   */
+  public boolean mayPassOver(int types, boolean isConfirmed) {
+    return types >= state.context.newest().get().types().size()
+        && state.expectedTypes.admit(types, isConfirmed);
   }
 
   /** The epochs before this one were judged from a journal that is lost. */

@@ -9,7 +9,7 @@ import java.util.SequencedMap;
  * The last epoch in which a source has passed over a record of each undeclared type, by the hash of
  * its name. A rule that such a type triggers would lack instances up to there.
  */
-final class PassedOverTypes {
+public final class PassedOverTypes {
   private static final int MOST = 64;
 
   /** Stands for all that had no room. */
@@ -20,6 +20,8 @@ final class PassedOverTypes {
   /** These are never forgotten, so that {@link #OTHERS} cannot hold their rules back for ever. */
   private final Map<Integer, Long> ofDeclared = new HashMap<>();
 
+  PassedOverTypes() {}
+
   void noteDeclared(String type) {
     ofDeclared.putIfAbsent(type.hashCode(), lastEpochOf(type, lastEpochs));
   }
@@ -27,6 +29,12 @@ final class PassedOverTypes {
   /** Any record might have given an event of a new type, had "events" had an entry for it. */
   void noteAnyUndeclared(long epoch) {
     note(OTHERS, epoch);
+  }
+
+  /** Any type that is not {@linkplain #noteDeclared declared} may be missing up to that epoch. */
+  void noteUnknownThrough(long epoch) {
+    note(OTHERS, epoch);
+    lastEpochs.replaceAll((_, last) -> Math.max(epoch, last));
   }
 
   void note(int type, long epoch) {
@@ -44,7 +52,8 @@ final class PassedOverTypes {
     return Map.copyOf(all);
   }
 
-  static long lastEpochOf(String type, Map<Integer, Long> lastEpochs) {
+  /** The last epoch that lacks an event of this type, or -1, by what {@link #lastEpochs} gave. */
+  public static long lastEpochOf(String type, Map<Integer, Long> lastEpochs) {
     return lastEpochOf(type.hashCode(), lastEpochs);
   }
 

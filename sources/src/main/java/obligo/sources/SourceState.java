@@ -23,7 +23,8 @@ import obligo.formats.ByteWriter;
  * item     = see {@link SavedMap}, of {@link ExactWriters}, {@link Doubts} or locked-out writers.
  *            From version 10 also of {@link Holes}, the {@link TokenWatch} or the {@link WritersClock},
  *            and from version 11 of the {@link ForgottenTime}, the {@link SourceSettings.Note},
- *            {@link RecordCounts.Bad}, a {@link Sighting} or the {@link Widenings}
+ *            {@link RecordCounts.Bad}, a {@link Sighting} or the {@link Widenings},
+ *            and from version 12 of the {@link ExpectedTypes}
  * lost     = from until                      no such time is as small as a tag
  * </pre>
  */
@@ -64,6 +65,7 @@ final class SourceState {
 
   final SavedMap<Sighting> sighting = new SavedMap<>(Sighting.TAG, Sighting::write, Sighting::read);
   final Widenings widenings = new Widenings();
+  final ExpectedTypes expectedTypes = new ExpectedTypes();
   final TokenWatch tokens = new TokenWatch();
   final ForgottenTime forgotten = new ForgottenTime();
 
@@ -110,7 +112,8 @@ final class SourceState {
             widenings.saved,
             settings,
             sighting,
-            bad);
+            bad,
+            expectedTypes.saved);
   }
 
   SourceSettings.Note notedSettings() {
@@ -205,6 +208,9 @@ final class SourceState {
     long number = position.map(ByteReader::new).map(this::readSeal).orElse(0L);
     maps.forEach(map -> map.endReading(number));
     counts = counts.withBad(bad.view().get(""));
+    if (counts.passedOver() > 0) {
+      batcher.noteForgottenEntries();
+    }
     lostUntilMs = Math.max(lostUntilMs, source.timing().lostUntilMs());
     delayedUntilMs = lostUntilMs;
     forgotten.extendTo(source.timing().lostUntilMs());

@@ -117,6 +117,13 @@ class GoldenPostsTest {
   }
 
   @Test
+  void aPromiseToExpectTypesIsWrittenAsItWas() {
+    var node = new TestNode("'time': 'arrival'");
+    node.expectTypes(9);
+    GOLDEN.pin("source-post-with-expected-types", node.lastEntry());
+  }
+
+  @Test
   void aWritersTokenIsWrittenAsItWas() {
     var node = new TestNode("'time': 'arrival'");
     node.postWithToken("a", 7, sale(1, 0));

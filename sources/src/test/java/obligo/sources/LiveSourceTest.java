@@ -464,6 +464,50 @@ class LiveSourceTest {
     assertThat(node.status().lastEpochWithout("refund")).isEqualTo(TestNode.FIRST_EPOCH + 9);
   }
 
+  @Test
+  void aPromiseToExpectTypesOutlastsSealsAndLeadersUntilTheControlLogEndsIt() {
+    var node = new TestNode(ANY);
+    int types = node.newest.types().size();
+    assertThat(node.mayPassOver(types, false)).isTrue();
+    node.expectTypes(types + 2);
+    node.expectTypes(types + 1);
+    node.failOverFor(0);
+    node.runUntil(900_000);
+    node.failOverFor(0);
+    assertThat(node.mayPassOver(types + 1, false)).isFalse();
+    assertThat(node.mayPassOver(types + 2, false)).isTrue();
+
+    assertThat(node.mayPassOver(types + 1, true)).isTrue();
+    assertThat(node.mayPassOver(types + 1, false)).isTrue();
+    assertThat(node.mayPassOver(types, false)).isFalse();
+  }
+
+  @Test
+  void aPostThatWasReadBeforeADeclarationMayPassNothingOver() {
+    var node = new TestNode(ANY);
+    int types = node.newest.types().size();
+    declareRefunds(node);
+    assertThat(node.mayPassOver(types, true)).isFalse();
+  }
+
+  @Test
+  void aLateRecordThatIsPassedOverCountsInItsOwnEpoch() {
+    var node = new TestNode(ANY);
+    node.runUntil(20_000);
+    node.post("", record("refund", 1, 900));
+    assertThat(node.status().lastEpochWithout("refund")).isEqualTo(TestNode.FIRST_EPOCH + 9);
+  }
+
+  @Test
+  void aNewLeaderDoesNotTakeEntriesThatAreGoneForNone() {
+    var node = new TestNode(ANY);
+    node.post("", record("refund", 1, 900));
+    node.runUntil(900_000);
+    node.failOverFor(0);
+    assertThat(node.status().lastEpochWithout("refund"))
+        .isEqualTo(TestNode.FIRST_EPOCH + node.sealedUntilMs() / 100 - 1);
+  }
+
   private static String manyUndeclaredTypesAt(long timeMs) {
     return IntStream.range(0, 100)
         .mapToObj(n -> record("line" + n, (int) timeMs + n, timeMs))

@@ -168,6 +168,15 @@ final class TestNode {
     entries.add(new Entry(live.notePosition(clock()), live.stampMs()));
   }
 
+  void expectTypes(int types) {
+    var _ = live.expectTypes(types);
+    savePosition();
+  }
+
+  boolean mayPassOver(int types, boolean isConfirmed) {
+    return live.mayPassOver(types, isConfirmed);
+  }
+
   void leave(String writer) {
     var _ = take(new LiveSource.Post(writer, List.of(), clock(), 0, false, true, null));
   }

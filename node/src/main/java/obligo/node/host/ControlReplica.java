@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -49,6 +50,9 @@ public final class ControlReplica implements AutoCloseable {
   /** The same for a new leader, which may have no links yet. */
   private static final int FIRST_ROLL_CALL_MS = 1_500;
 
+  private static final Proposal.Outcome LEAD_HAS_MOVED =
+      new Proposal.Failed("the control log has another leader, or is too busy");
+
   private static final long ORIGIN_NANOS = System.nanoTime();
 
   private final ControlThread thread = new ControlThread(ControlReplica::nowMs);
@@ -61,6 +65,10 @@ public final class ControlReplica implements AutoCloseable {
 
   // Only the thread uses these.
   private final Map<String, ControlPosition> shownEarly = new HashMap<>();
+
+  /** Each completes once its {@link #amendAfter} has been committed, or never can be. */
+  private final List<CompletableFuture<Boolean>> preparedChanges = new ArrayList<>();
+
   private OptionalLong termLed = OptionalLong.empty();
   private @Nullable ControlServer server;
 
@@ -86,6 +94,56 @@ public final class ControlReplica implements AutoCloseable {
                     .committedState()
                     .handle((state, _) -> Optional.ofNullable(state).map(ControlState::rulebook))
                     .join());
+  }
+
+  /**
+   * The same as {@link #confirmedRules}, once each {@link #amendAfter} that has begun is decided.
+   * Only by these may a source pass records over.
+   */
+  public Optional<Rulebook> settledRules() {
+    return this.<Boolean>ask(
+            (_, answer) -> {
+              var _ =
+                  CompletableFuture.allOf(preparedChanges.toArray(CompletableFuture[]::new))
+                      .thenRun(() -> answer.accept(true));
+            })
+        .flatMap(_ -> confirmedRules());
+  }
+
+  /**
+   * The same as {@link #amend}, unless {@code preparation} throws. From its start on, no replica's
+   * {@link #settledRules} lack the change if that is ever made. So it is made only in this term.
+   */
+  public Optional<Proposal.Outcome> amendAfter(Runnable preparation, Proposal proposal) {
+    var decided = new CompletableFuture<Boolean>();
+    boolean mayBeProposed = false;
+    try {
+      if (this.<Boolean>ask((_, noted) -> noted.accept(notePrepared(decided))).isEmpty()) {
+        return Optional.of(LEAD_HAS_MOVED);
+      }
+      preparation.run();
+      var outcome = new CompletableFuture<Proposal.Outcome>();
+      var _ = outcome.thenRun(() -> decided.complete(true));
+      run(
+          () -> {
+            if (server == null || decided.isDone()) {
+              outcome.complete(LEAD_HAS_MOVED);
+            } else {
+              server.amend(proposal, nowMs(), outcome::complete);
+            }
+          });
+      mayBeProposed = true;
+      return await(outcome.copy());
+    } finally {
+      if (!mayBeProposed) {
+        decided.complete(true);
+      }
+    }
+  }
+
+  private boolean notePrepared(CompletableFuture<Boolean> decided) {
+    preparedChanges.removeIf(CompletableFuture::isDone);
+    return preparedChanges.add(decided);
   }
 
   /** Puts a proposal to the server, and waits. Empty if it is not known what became of it. */
@@ -191,7 +249,11 @@ public final class ControlReplica implements AutoCloseable {
   }
 
   private <T> Optional<T> ask(BiConsumer<ControlServer, Consumer<T>> question) {
-    return post(question)
+    return await(post(question));
+  }
+
+  private static <T> Optional<T> await(CompletableFuture<T> future) {
+    return future
         .orTimeout(AMENDING.toMillis(), TimeUnit.MILLISECONDS)
         .handle((answer, _) -> Optional.ofNullable(answer))
         .join();
@@ -293,6 +355,7 @@ public final class ControlReplica implements AutoCloseable {
           () -> {
             termLed = OptionalLong.empty();
             server = null;
+            preparedChanges.forEach(change -> change.complete(true));
             thread.endCommit();
             shownEarly.clear();
           });

@@ -3,6 +3,7 @@ package obligo.node.host;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +42,7 @@ public final class NodeSource implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeSource.class);
   private static final String SLOW = "the journal is slow";
   private static final String CHANGED = "its source has just been changed; send the post again";
+  private static final Answer READ_AGAIN = unavailable("more events may be declared");
   private static final int TICK_MS = 20;
   private static final int FOLLOWERS_TICK_MS = 200;
   private static final int ANSWER_WITHIN_S = 15;
@@ -165,10 +167,30 @@ public final class NodeSource implements AutoCloseable {
     inTerm(SourceTerm::beginClosing, () -> {});
   }
 
-  /** Takes what it can of a topic's messages. The answer is as that of {@link #change}. */
+  /** See {@link LiveSource#expectTypes}. Empty unless the promise is known to be saved. */
+  public Optional<Map<Integer, Long>> expectTypes(int types) {
+    return onceSaved(term -> term.expectTypes(types));
+  }
+
+  /**
+   * Takes what it can of a topic's messages. The answer is as that of {@link #change}.
+   *
+   * @param schema present if any is passed over. It may throw {@link SchemaUsed.Outdated} then
+   */
   public Optional<TopicPosition> feed(
-      TopicPost post, List<TopicRecords> parts, SourceSettings readBy) {
-    return onTopic(term -> isInForce(readBy) ? term.feed(post, parts) : term.change((_, _) -> {}));
+      TopicPost post,
+      List<TopicRecords> parts,
+      SourceSettings readBy,
+      Optional<SchemaUsed> schema) {
+    return onceSaved(
+        term -> {
+          if (!isInForce(readBy)) {
+            return term.change((_, _) -> {});
+          } else if (!schema.map(term::admits).orElse(true)) {
+            throw new SchemaUsed.Outdated();
+          }
+          return term.feed(post, parts);
+        });
   }
 
   /**
@@ -176,12 +198,11 @@ public final class NodeSource implements AutoCloseable {
    * {@link BadInput} if the change is refused.
    */
   public Optional<TopicPosition> change(ObjLongConsumer<TopicSource> change) {
-    return onTopic(term -> term.change(change));
+    return onceSaved(term -> term.change(change));
   }
 
-  private Optional<TopicPosition> onTopic(
-      Function<SourceTerm, CompletableFuture<TopicPosition>> task) {
-    var answer = new CompletableFuture<Supplier<Optional<TopicPosition>>>();
+  private <T> Optional<T> onceSaved(Function<SourceTerm, CompletableFuture<T>> task) {
+    var answer = new CompletableFuture<Supplier<Optional<T>>>();
     inTerm(
         leading -> {
           try {
@@ -192,6 +213,11 @@ public final class NodeSource implements AutoCloseable {
             answer.complete(
                 () -> {
                   throw new BadInput(String.valueOf(refusal.getMessage()), refusal);
+                });
+          } catch (SchemaUsed.Outdated outdated) {
+            answer.complete(
+                () -> {
+                  throw outdated;
                 });
           }
         },
@@ -214,20 +240,26 @@ public final class NodeSource implements AutoCloseable {
      * Saves all of the records or none. It needs no call of {@link #refused}, whatever it returns.
      *
      * @param token the fingerprint of the post's token
+     * @param schema present if any is passed over. It may throw {@link SchemaUsed.Outdated} then
      */
-    public Answer save(LiveSource.Post post, long token, SourceSettings readBy) {
+    public Answer save(
+        LiveSource.Post post, long token, SourceSettings readBy, Optional<SchemaUsed> schema) {
       Answer answer =
           await(
               (leading, future) -> {
-                if (isInForce(readBy)) {
-                  leading.saveWithToken(post, token, future);
-                } else {
+                if (!isInForce(readBy)) {
                   leading.refused(LiveSource.NO_WRITER, CHANGED, RefusedPost.unread());
                   future.complete(unavailable(CHANGED));
+                } else if (schema.map(leading::admits).orElse(true)) {
+                  leading.saveWithToken(post, token, future);
+                } else {
+                  future.complete(READ_AGAIN);
                 }
               });
       if (answer.equals(unavailable(SLOW))) {
         refused(SLOW);
+      } else if (answer.equals(READ_AGAIN)) {
+        throw new SchemaUsed.Outdated();
       }
       return answer;
     }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -109,6 +110,9 @@ final class SourceTerm {
 
   /** When it, or an earlier leader, last saved anything. */
   private long savedMs;
+
+  /** When it last promised to expect types. An earlier leader may have until this term began. */
+  private long promisedNanos = System.nanoTime();
 
   private long askedOfMovesMs;
   private CompletableFuture<Boolean> hasMoved = CompletableFuture.completedFuture(false);
@@ -307,6 +311,26 @@ final class SourceTerm {
       savePost(source.notePosition(readClock()));
       answerOnceSaved(new NodeSource.WriterIsAt(source.positionOf(writer), refusal), answer);
     }
+  }
+
+  /**
+   * See {@link LiveSource#expectTypes}. It answers once that is saved, so that a deposed leader
+   * promises nothing.
+   */
+  CompletableFuture<Map<Integer, Long>> expectTypes(int types) {
+    Optional<String> refusal = isClosing ? Optional.of(NodeSource.CLOSED) : monitor.whyInDoubt();
+    if (refusal.isPresent()) {
+      return CompletableFuture.failedFuture(new IllegalStateException(refusal.get()));
+    }
+    promisedNanos = System.nanoTime();
+    Map<Integer, Long> lastPassedOver = source.expectTypes(types);
+    savePost(source.notePosition(readClock()));
+    return lastPost.thenApply(_ -> lastPassedOver);
+  }
+
+  /** Whether it may take a post that has passed records over by these declarations. */
+  boolean admits(SchemaUsed schema) {
+    return isClosing || source.mayPassOver(schema.types(), schema.askedNanos() - promisedNanos > 0);
   }
 
   private Answer closed() {

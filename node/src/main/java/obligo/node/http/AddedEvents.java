@@ -2,9 +2,12 @@ package obligo.node.http;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import obligo.language.Amendment;
 import obligo.language.Formula;
 import obligo.language.Place;
@@ -26,15 +29,9 @@ import obligo.sources.SourceStatus;
 record AddedEvents(Cluster cluster, LongSupplier earliestStart, Supplier<ClusterStatus> status) {
   /** Throws a {@link Problem} unless every new or changed rule can trust all that it reads. */
   void requireSavedSinceRead(RuleSet base, Amendment change) {
-    Set<String> fresh = new HashSet<>(change.difference().added());
-    fresh.addAll(change.difference().changed());
     List<Rule> rules = change.next().rules();
-    requireEveryTrigger(
-        rules.stream()
-            .filter(it -> fresh.contains(it.name()) && !triggersOf(it).isEmpty())
-            .toList());
-    List<Rule> doubtful =
-        rules.stream().filter(it -> fresh.contains(it.name()) && !readsOf(it).isEmpty()).toList();
+    requireEveryTrigger(freshRulesOf(change).filter(it -> !triggersOf(it).isEmpty()).toList());
+    List<Rule> doubtful = freshRulesOf(change).filter(it -> !readsOf(it).isEmpty()).toList();
     if (doubtful.isEmpty()) {
       return;
     }
@@ -51,7 +48,59 @@ record AddedEvents(Cluster cluster, LongSupplier earliestStart, Supplier<Cluster
     }
   }
 
-  /** The same for the events of each new state, from the version's start. */
+  /**
+   * What must be done just before the change is proposed, if it needs added events of any source.
+   * Their status shows only what they have passed over so far. It throws as the checks above do.
+   */
+  Optional<Runnable> preparationOf(Amendment change, SourcePromises promises, String token) {
+    List<Integer> needed = sourcesNeededBy(change);
+    if (needed.isEmpty()) {
+      return Optional.empty();
+    }
+    // These may take seconds, and some posts wait while the preparation runs.
+    List<ClusterStatus.Node> nodes = status.get().nodes();
+    long start = earliestStart.getAsLong();
+    List<Integer> open = needed.stream().filter(it -> !statusOf(it, nodes).closed()).toList();
+    int types = change.next().schema().types().size();
+    return Optional.of(
+        () -> {
+          Map<Integer, SourcePromises.Promise> given = promises.collect(open, types, token);
+          for (Rule rule : freshRulesOf(change).toList()) {
+            for (Read trigger : triggersOf(rule)) {
+              SourcePromises.Promise promise = given.get(trigger.node);
+              if (promise != null) {
+                requireNoneMissing(
+                    rule, trigger, promise.lastEpochWithout(trigger.type.name()), start);
+              }
+            }
+          }
+        });
+  }
+
+  private List<Integer> sourcesNeededBy(Amendment change) {
+    int firstTypes = cluster.vocabulary().schema().types().size();
+    if (change.next().states().stream()
+        .filter(it -> change.difference().states().contains(it.name()))
+        .anyMatch(it -> Math.max(it.from().id(), it.to().id()) >= firstTypes)) {
+      return List.copyOf(cluster.sources().nodes());
+    }
+    return freshRulesOf(change)
+        .flatMap(rule -> Stream.concat(triggersOf(rule).stream(), readsOf(rule).stream()))
+        .map(Read::node)
+        .distinct()
+        .toList();
+  }
+
+  private static Stream<Rule> freshRulesOf(Amendment change) {
+    Set<String> fresh = new HashSet<>(change.difference().added());
+    fresh.addAll(change.difference().changed());
+    return change.next().rules().stream().filter(it -> fresh.contains(it.name()));
+  }
+
+  /**
+   * The same as {@link #requireSavedSinceRead}, for the events of each new state, from the
+   * version's start.
+   */
   void requireSavedForStates(RuleSet base, Amendment change) {
     int firstTypes = cluster.vocabulary().schema().types().size();
     var nodes = new Deferred<>(() -> status.get().nodes());
@@ -115,13 +164,20 @@ record AddedEvents(Cluster cluster, LongSupplier earliestStart, Supplier<Cluster
                   .formatted(node, trigger.type.name()));
         }
         long last = source == null ? -1 : source.lastEpochWithout(trigger.type.name());
-        if (last >= start) {
-          throw Problem.badRequest(
-              "nothing was changed: the rule %s would lack instances, since the source of %s has passed over '%s' until %s. Apply the declaration first, and the rule once that time is sealed"
-                  .formatted(
-                      rule.name(), node, trigger.type.name(), cluster.times().start(last + 1)));
-        }
+        requireNoneMissing(rule, trigger, last, start);
       }
+    }
+  }
+
+  private void requireNoneMissing(Rule rule, Read trigger, long lastPassedOver, long start) {
+    if (lastPassedOver >= start) {
+      throw Problem.badRequest(
+          "nothing was changed: the rule %s would lack instances, since the source of %s has passed over '%s' until %s. Apply the declaration first, and the rule once that time is sealed"
+              .formatted(
+                  rule.name(),
+                  cluster.nameOf(trigger.node),
+                  trigger.type.name(),
+                  cluster.times().start(lastPassedOver + 1)));
     }
   }
 

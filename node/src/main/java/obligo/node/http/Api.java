@@ -61,7 +61,8 @@ public final class Api {
     Records records = new Records(host, leaders, schemas);
     Explanations explanations = new Explanations(host.cluster(), leaders, records);
     Finder finder = new Finder(host.cluster(), leaders);
-    Rulebooks rules = new Rulebooks(host, peers, status);
+    var promises = new SourcePromises(host, leaders);
+    Rulebooks rules = new Rulebooks(host, peers, status, promises);
     var routers = new Routers(host, rules);
     BackupRequests backups = new BackupRequests(host);
     routes =
@@ -125,6 +126,7 @@ public final class Api {
             post(Inquiry.Stored.PATH, READER, (request, _) -> records.stored(request)),
             post(Inquiry.Evidence.PATH, READER, (request, _) -> records.evidence(request)),
             post(Inquiry.Instances.PATH, READER, (request, _) -> records.instances(request)),
+            post(SourcePromises.PATH, OPERATOR, (request, _) -> promises.give(request)),
             get("/v1/role", ANY_TOKEN, (request, _) -> role(request)),
             get("/openapi\\.yaml", ANYONE, (request, _) -> Pages.send(request, "openapi.yaml")),
             get("/", ANYONE, (request, _) -> Pages.send(request, "console/index.html")),

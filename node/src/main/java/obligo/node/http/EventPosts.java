@@ -236,10 +236,19 @@ final class EventPosts {
         var query = PostQuery.of(request, settings.source());
         sender = query.sender();
         byte[] body = plainBody(request);
-        List<SourceRecord> records = read(request, body, node, settings);
-        SourceRecord.Id key = key(request, body, settings.source(), records).orElse(null);
-        LiveSource.Post post = query.post(records, key, arrival.arrivedMs(), host.clock().nowMs());
-        answer = arrival.save(post, Tokens.fingerprint(request.token()), settings);
+        answer =
+            formats.readAndSave(
+                request,
+                node,
+                settings,
+                json -> json.read(body, node, host.clock().nowMs(), request.memory()::reserve),
+                RecordFormats::anyIsPassedOver,
+                (records, schema) -> {
+                  SourceRecord.Id key = key(request, body, settings.source(), records).orElse(null);
+                  LiveSource.Post post =
+                      query.post(records, key, arrival.arrivedMs(), host.clock().nowMs());
+                  return arrival.save(post, Tokens.fingerprint(request.token()), settings, schema);
+                });
       } catch (IOException | RuntimeException refusal) {
         // A post that was cut short may be an old attempt, and gets a notice.
         boolean isCutShort = request.rawBody().hasFailed();
@@ -386,14 +395,5 @@ final class EventPosts {
       throw Problem.tooLarge("once it is unpacked, " + TOO_LARGE);
     }
     return unpacked.requireSound();
-  }
-
-  private List<SourceRecord> read(Request request, byte[] body, int node, SourceSettings settings) {
-    return formats.read(
-        request,
-        node,
-        settings,
-        json -> json.read(body, node, host.clock().nowMs(), request.memory()::reserve),
-        RecordFormats::anyIsPassedOver);
   }
 }

@@ -3,7 +3,9 @@ package obligo.node.http;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import obligo.formats.AddedTypes;
@@ -12,6 +14,7 @@ import obligo.language.RuleSet;
 import obligo.language.State;
 import obligo.node.deployment.Directory;
 import obligo.node.host.Host;
+import obligo.node.host.SchemaUsed;
 import obligo.sources.RecordJson;
 import obligo.sources.RecordMaker;
 import obligo.sources.RefusedPost;
@@ -28,6 +31,9 @@ final class RecordFormats {
       long settingsId, Vocabulary known, List<State> states, long notedFields, RecordJson json) {}
 
   private record Read<T>(T records, Vocabulary under) {}
+
+  /** Each waits up to a second for the control log to decide on a change. */
+  private static final int MOST_READINGS = 4;
 
   private final Host host;
   private final Schemas schemas;
@@ -48,18 +54,22 @@ final class RecordFormats {
     return records.stream().anyMatch(record -> record.event() == null);
   }
 
-  /** {@code reading} is repeated if it passed something over, and more has been declared. */
-  <T> T read(
+  /**
+   * Reads a request and gives it to its source. Both are repeated if it passed something over, and
+   * more may be declared.
+   */
+  <T, A> A readAndSave(
       Request request,
       int node,
       SourceSettings settings,
       Function<RecordJson, T> reading,
-      Predicate<T> passesOver) {
+      Predicate<T> passesOver,
+      BiFunction<T, Optional<SchemaUsed>, A> saving) {
     RequestMemory memory = request.memory();
     long undecoded = memory.reserved();
     host.journal(node).ifPresent(journal -> schemas.requireFieldsOf(journal, request));
     var _ = schemas.heardOf();
-    while (true) {
+    for (int readings = 1; ; readings++) {
       Read<T> read =
           schemas.read(
               request,
@@ -69,12 +79,22 @@ final class RecordFormats {
                 return new Read<>(reading.apply(format(node, settings, known)), known);
               });
       if (!passesOver.test(read.records)) {
-        return read.records;
+        return saving.apply(read.records, Optional.empty());
       }
-      Vocabulary confirmed = schemas.lately(request.token()).vocabulary();
+      Schemas.Confirmed lately = schemas.lately(request.token());
+      Vocabulary confirmed = lately.vocabulary();
       host.journal(node).orElseThrow().noteDeclared(confirmed.schema());
-      if (!read.under.lacksAnyOf(confirmed.schema(), confirmed.topology())) {
-        return read.records;
+      if (read.under.lacksAnyOf(confirmed.schema(), confirmed.topology())) {
+        continue;
+      }
+      var used = new SchemaUsed(read.under.schema().types().size(), lately.askedNanos());
+      try {
+        return saving.apply(read.records, Optional.of(used));
+      } catch (SchemaUsed.Outdated outdated) {
+        if (readings >= MOST_READINGS) {
+          throw Problem.unavailable(String.valueOf(outdated.getMessage()));
+        }
+        var _ = schemas.refresh(request.token());
       }
     }
   }

@@ -61,10 +61,12 @@ final class Rulebooks {
   private final Host host;
   private final Peers peers;
   private final Status status;
+  private final SourcePromises promises;
   private final Semaphore changing = new Semaphore(2);
   private final AnswerLimit showing = AnswerLimit.of("the text of the rules");
 
-  Rulebooks(Host host, Peers peers, Status status) {
+  Rulebooks(Host host, Peers peers, Status status, SourcePromises promises) {
+    this.promises = promises;
     this.status = status;
     this.host = host;
     this.peers = peers;
@@ -241,11 +243,11 @@ final class Rulebooks {
             ofSources,
             difference);
     refuseLateAbandonment(rulebook, difference.abandoned(), token);
+    LongSupplier earliest = () -> earliestStart(token);
+    var events = new AddedEvents(host.cluster(), earliest, () -> status.glance(token));
     if (base.number() == rulebook.version()) {
       refuseAbandonmentAfterALeap(difference.abandoned(), token);
       refuseClosedNodes(base.ruleSet().topology(), amendment.next().topology(), token);
-      LongSupplier earliest = () -> earliestStart(token);
-      var events = new AddedEvents(host.cluster(), earliest, () -> status.glance(token));
       events.requireSavedSinceRead(base.ruleSet(), amendment);
       new MappedEvents(host.cluster(), sources, earliest, () -> status.glance(token))
           .requireSavedSinceRead(amendment.with(details));
@@ -273,8 +275,16 @@ final class Rulebooks {
       }
       return planned;
     }
+    Optional<Runnable> preparation =
+        base.number() == rulebook.version()
+            ? events.preparationOf(amendment, promises, token)
+            : Optional.empty();
     return switch (host.controlLog()
-        .flatMap(leader -> leader.amend(proposal))
+        .flatMap(
+            leader ->
+                preparation.isPresent()
+                    ? leader.amendAfter(preparation.get(), proposal)
+                    : leader.amend(proposal))
         .orElseThrow(Rulebooks::unknown)) {
       case Proposal.Enacted(int version, long internalStart) -> {
         long start = host.cluster().offset().external(internalStart);

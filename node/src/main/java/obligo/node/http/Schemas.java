@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import obligo.formats.AddedTypes;
@@ -42,8 +43,20 @@ final class Schemas {
     }
   }
 
+  /** The declarations, and the {@link System#nanoTime} at which the control log had no others. */
+  record Confirmed(Vocabulary vocabulary, long askedNanos) {}
+
+  /** When a question was put that the control log has answered. */
+  private record Asked(long ms, long nanos) {
+    Asked orIfLater(Asked other) {
+      return other.nanos - nanos > 0 ? other : this;
+    }
+  }
+
   private static final long REFRESH_AFTER_MS = 1000;
-  private static final long LATELY_MS = 4000;
+
+  /** An answer that is about to be renewed outlasts a failover of 5 s, as a grant does. */
+  private static final long LATELY_MS = 6000;
 
   private final Host host;
   private final Leaders leaders;
@@ -53,9 +66,11 @@ final class Schemas {
   /** Digests of added fields that {@link #known} has, or has had. */
   private final Set<Long> fieldsKnown = new CopyOnWriteArraySet<>(Set.of(0L));
 
+  private final AtomicReference<Asked> asked =
+      new AtomicReference<>(new Asked(0, System.nanoTime()));
+
   private volatile Readers known;
   private volatile boolean hasBeenTold;
-  private volatile long askedMs;
   private volatile long incarnation;
 
   Schemas(Host host, Leaders leaders) {
@@ -124,8 +139,8 @@ final class Schemas {
    * The declarations as the control log has given them in the last seconds, or a 503. Only by those
    * may a record be passed over: a process that is cut off would never hear of its type.
    */
-  Readers lately(String token) {
-    long ageMs = Math.abs(System.currentTimeMillis() - askedMs);
+  Confirmed lately(String token) {
+    long ageMs = Math.abs(System.currentTimeMillis() - asked.get().ms);
     if (ageMs >= LATELY_MS && !refresh(token)) {
       throw Problem.unavailable(
           "the control log does not say which events are declared now, so no record can be passed over");
@@ -135,7 +150,8 @@ final class Schemas {
           CompletableFuture.supplyAsync(() -> refresh(token), Thread::startVirtualThread)
               .whenComplete((_, _) -> isRefreshing.set(false));
     }
-    return heardOf();
+    long askedNanos = asked.get().nanos;
+    return new Confirmed(heardOf().vocabulary(), askedNanos);
   }
 
   /**
@@ -148,11 +164,12 @@ final class Schemas {
             .join();
   }
 
-  private boolean refresh(String token) {
-    long nowMs = System.currentTimeMillis();
+  /** Asks the control log for what {@link #lately} gives, and returns whether it has answered. */
+  boolean refresh(String token) {
+    var now = new Asked(System.currentTimeMillis(), System.nanoTime());
     boolean isAnswered = askTheControlLog(true, token).isPresent();
     if (isAnswered) {
-      askedMs = nowMs;
+      asked.accumulateAndGet(now, Asked::orIfLater);
     }
     return isAnswered;
   }
@@ -179,7 +196,7 @@ final class Schemas {
   private Optional<Readers> askTheControlLog(boolean mayPassOn, String token) {
     Optional<Readers> told =
         host.controlLog()
-            .flatMap(ControlReplica::confirmedRules)
+            .flatMap(ControlReplica::settledRules)
             .map(rules -> vocabularyOf(rules.newest()))
             .or(() -> mayPassOn ? askTheLeader(token) : Optional.empty())
             .map(this::learn);

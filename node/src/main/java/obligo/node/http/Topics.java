@@ -46,8 +46,8 @@ record Topics(Host host, Leaders leaders, RecordFormats formats) {
     TopicPost post = TopicPost.parse(body, request.memory()::reserve);
     long nowMs = host.clock().nowMs();
     SourceSettings settings = source.settings();
-    List<TopicRecords> parts =
-        formats.read(
+    Optional<TopicPosition> position =
+        formats.readAndSave(
             request,
             node,
             settings,
@@ -60,8 +60,9 @@ record Topics(Host host, Leaders leaders, RecordFormats formats) {
                     .anyMatch(
                         it ->
                             it.namesAnUnknownNode()
-                                || it.given().stream().anyMatch(RecordFormats::anyIsPassedOver)));
-    answer(request, source.feed(post, parts, settings));
+                                || it.given().stream().anyMatch(RecordFormats::anyIsPassedOver)),
+            (parts, schema) -> source.feed(post, parts, settings, schema));
+    answer(request, position);
   }
 
   void skip(Request request, String name) throws IOException {
@@ -137,7 +138,8 @@ record Topics(Host host, Leaders leaders, RecordFormats formats) {
   private static void declareGap(Request request, NodeSource source) throws IOException {
     try (NodeSource.Arrival arrival = source.arrive()) {
       var gap = new LiveSource.Post(LiveSource.NO_WRITER, List.of(), arrival.arrivedMs(), 0, true);
-      if (arrival.save(gap, Tokens.fingerprint(request.token()), source.settings())
+      if (arrival.save(
+              gap, Tokens.fingerprint(request.token()), source.settings(), Optional.empty())
           instanceof NodeSource.NotSaved) {
         throw Problem.unavailable("this process has lost the lead, or its journal is slow");
       }

@@ -181,9 +181,9 @@ class GoldenJournalTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"journal.8", "journal.9", "journal.10", "journal.11"})
+  @ValueSource(strings = {"journal.8", "journal.9", "journal.10", "journal.11", "journal.12"})
   void inTheListsOfAnEarlierVersionEveryLateEventMayBeARepeat(String id) throws IOException {
-    boolean isEarlier = !id.equals("journal.11");
+    boolean isEarlier = !List.of("journal.11", "journal.12").contains(id);
     Snapshot ours = replay(Snapshot.NONE).dueCut().orElseThrow().snapshot();
     byte[] state = Files.readAllBytes(Golden.DATA.resolve(id + "/snapshot-with-late-events"));
     assertThat(replay(new Snapshot(ours.last(), Catalog.EMPTY, state)).delayed().savedAfter(-1))
