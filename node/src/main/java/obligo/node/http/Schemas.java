@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import obligo.formats.AddedTypes;
@@ -47,11 +46,7 @@ final class Schemas {
   record Confirmed(Vocabulary vocabulary, long askedNanos) {}
 
   /** When a question was put that the control log has answered. */
-  private record Asked(long ms, long nanos) {
-    Asked orIfLater(Asked other) {
-      return other.nanos - nanos > 0 ? other : this;
-    }
-  }
+  private record Asked(long ms, long nanos) {}
 
   private static final long REFRESH_AFTER_MS = 1000;
 
@@ -66,9 +61,7 @@ final class Schemas {
   /** Digests of added fields that {@link #known} has, or has had. */
   private final Set<Long> fieldsKnown = new CopyOnWriteArraySet<>(Set.of(0L));
 
-  private final AtomicReference<Asked> asked =
-      new AtomicReference<>(new Asked(0, System.nanoTime()));
-
+  private volatile Asked asked = new Asked(0, System.nanoTime());
   private volatile Readers known;
   private volatile boolean hasBeenTold;
   private volatile long incarnation;
@@ -140,7 +133,7 @@ final class Schemas {
    * may a record be passed over: a process that is cut off would never hear of its type.
    */
   Confirmed lately(String token) {
-    long ageMs = Math.abs(System.currentTimeMillis() - asked.get().ms);
+    long ageMs = Math.abs(System.currentTimeMillis() - asked.ms);
     if (ageMs >= LATELY_MS && !refresh(token)) {
       throw Problem.unavailable(
           "the control log does not say which events are declared now, so no record can be passed over");
@@ -150,7 +143,7 @@ final class Schemas {
           CompletableFuture.supplyAsync(() -> refresh(token), Thread::startVirtualThread)
               .whenComplete((_, _) -> isRefreshing.set(false));
     }
-    long askedNanos = asked.get().nanos;
+    long askedNanos = asked.nanos;
     return new Confirmed(heardOf().vocabulary(), askedNanos);
   }
 
@@ -169,9 +162,13 @@ final class Schemas {
     var now = new Asked(System.currentTimeMillis(), System.nanoTime());
     boolean isAnswered = askTheControlLog(true, token).isPresent();
     if (isAnswered) {
-      asked.accumulateAndGet(now, Asked::orIfLater);
+      noteAnswered(now);
     }
     return isAnswered;
+  }
+
+  private synchronized void noteAnswered(Asked question) {
+    asked = question.nanos - asked.nanos > 0 ? question : asked;
   }
 
   /** Whether this process may have saved an event that none of its monitors has heard of. */
