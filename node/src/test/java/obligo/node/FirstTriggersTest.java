@@ -1,5 +1,6 @@
 package obligo.node;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -33,7 +34,9 @@ class FirstTriggersTest {
       "{'from': 'kafka', 'at': 'a', 'topic': 'a', 'properties': 'k.properties', 'time': '/ts', 'unit': 'ms', 'lateness': '1s'}";
   private static final long AHEAD_MS = 30_000;
 
+  @SuppressWarnings("NullAway.Init") // Each test starts one with its own sources.
   private LocalServers cluster;
+
   private String rules = LocalServers.RULES;
 
   @Test
@@ -143,7 +146,7 @@ class FirstTriggersTest {
 
   private RecordCounts counts() {
     Await.until("a reports", () -> cluster.status("a").nodes().getFirst().source() != null);
-    return cluster.status("a").nodes().getFirst().source().records();
+    return requireNonNull(cluster.status("a").nodes().getFirst().source()).records();
   }
 
   private void post(String node, String type) {
