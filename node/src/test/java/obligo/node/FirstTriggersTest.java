@@ -18,6 +18,7 @@ import obligo.language.RuleFile;
 import obligo.language.Rulebook;
 import obligo.node.host.ControlReplica;
 import obligo.sources.RecordCounts;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,62 +40,67 @@ class FirstTriggersTest {
 
   private String rules = LocalServers.RULES;
 
+  private void start(Path folder, String source) throws IOException {
+    cluster = LocalServers.withSources(folder, source);
+    cluster.startAll();
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
   @Test
   void noPostIsPassedOverOnceTheChangeIsCommitted(@TempDir Path folder) throws IOException {
-    try (var _ = cluster = LocalServers.withSources(folder, POSTS).startAll()) {
-      sendFromTheMomentOfEachCommit(type -> post("a", type));
-    }
+    start(folder, POSTS);
+    sendFromTheMomentOfEachCommit(type -> post("a", type));
   }
 
   @Test
   void norIsAMessageOfATopic(@TempDir Path folder) throws IOException {
-    try (var _ = cluster = LocalServers.withSources(folder, TOPIC).startAll()) {
-      var topic = new FakeTopic(cluster);
-      topic.feed("a", List.of("a"));
-      sendFromTheMomentOfEachCommit(
-          type -> {
-            topic.add(record(type));
-            topic.feed("a", List.of("a"));
-          });
-    }
+    start(folder, TOPIC);
+    var topic = new FakeTopic(cluster);
+    topic.feed("a", List.of("a"));
+    sendFromTheMomentOfEachCommit(
+        type -> {
+          topic.add(record(type));
+          topic.feed("a", List.of("a"));
+        });
   }
 
   /** The successors lead sources of their own, and so have a word from before the promise. */
   @Test
   void aPromiseBindsTheNextLeaderUntilTheChangeIsDecided(@TempDir Path folder) throws IOException {
-    try (var _ =
-        cluster = LocalServers.withSources(folder, POSTS.replace("'a'", "'all'")).startAll()) {
-      Rulebook.Version base = controlLog().state().rulebook().version(1);
-      var files = List.of(new RuleFile("rules.obl", rules + " event refund()"));
-      var change = Amendment.of(base.ruleSet(), files, base.ruleSet().topology());
-      post("b", "noise");
-      post("c", "noise");
-      Runnable preparation =
-          () -> {
-            promiseThreeTypes();
-            cluster.stop("a");
-            Await.until(
-                "a successor waits for the control log",
-                () -> {
-                  HttpResponse<String> answer = answerTo("b", "a", "refund");
-                  assertThat(answer.statusCode()).as(answer.body()).isEqualTo(503);
-                  return answer.body().contains("declared");
-                });
-          };
+    start(folder, POSTS.replace("'a'", "'all'"));
+    Rulebook.Version base = controlLog().state().rulebook().version(1);
+    var files = List.of(new RuleFile("rules.obl", rules + " event refund()"));
+    var change = Amendment.of(base.ruleSet(), files, base.ruleSet().topology());
+    post("b", "noise");
+    post("c", "noise");
+    Runnable preparation =
+        () -> {
+          promiseThreeTypes();
+          cluster.stop("a");
+          Await.until(
+              "a successor waits for the control log",
+              () -> {
+                HttpResponse<String> answer = answerTo("b", "a", "refund");
+                assertThat(answer.statusCode()).as(answer.body()).isEqualTo(503);
+                return answer.body().contains("declared");
+              });
+        };
 
-      assertThat(controlLog().amendAfter(preparation, Plans.propose(base, change)))
-          .containsInstanceOf(Proposal.Enacted.class);
-      assertThat(answerTo("b", "a", "refund").body()).contains("\"saved\":1");
-    }
+    assertThat(controlLog().amendAfter(preparation, Plans.propose(base, change)))
+        .containsInstanceOf(Proposal.Enacted.class);
+    assertThat(answerTo("b", "a", "refund").body()).contains("\"saved\":1");
   }
 
   @Test
   void aChangeThatFailsEndsThePromise(@TempDir Path folder) throws IOException {
-    try (var _ = cluster = LocalServers.withSources(folder, POSTS).startAll()) {
-      post("a", "noise");
-      promiseThreeTypes();
-      assertThat(answerTo("a", "a", "refund").body()).contains("\"passed_over\":1");
-    }
+    start(folder, POSTS);
+    post("a", "noise");
+    promiseThreeTypes();
+    assertThat(answerTo("a", "a", "refund").body()).contains("\"passed_over\":1");
   }
 
   private void promiseThreeTypes() {
