@@ -60,7 +60,7 @@ These are **still weak**:
 - `LogHeapTest` requires the log to stop before its ledger only on the old core.
 - Seed 10,254 of `HostileInputTest` may have four slow draws of nine.
 - Fault runs with sources never close, so they owe nothing in their last 10 s.
-- No fault run is known to catch a build that does not fence a deposed monitor.
+- No fault run was known to catch a build that does not fence a deposed monitor. [One now does](a-fault-check-that-can-fail.md#a-log-that-does-not-fence).
 
 ## Tests that later fixes changed
 

@@ -9,6 +9,7 @@ from typing import Any
 from .attack_checks import check_attacks
 from .delay_checks import check_delays
 from .kafka import PASSWORD
+from .lanes import check_lanes
 from .ledger import TRY_AGAIN
 from .oracle import abandonments, state_starts, version_starts
 from .reason_checks import false_reasons
@@ -279,6 +280,7 @@ def check(deployment, record, owed):
     check_secrets(deployment, violations)
     check_delays(deployment, record, trace, owed, first_heard, violations)
     check_sites(deployment, record, owed, first_heard, violations)
+    check_lanes(deployment, record, violations)
     check_starvations(record, violations)
     check_attacks(record, owed, first_heard, violations)
     return violations, first_heard

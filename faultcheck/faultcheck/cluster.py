@@ -6,6 +6,7 @@ import signal
 import subprocess
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
+from typing import Callable
 
 from .deployment import Deployment
 from .network import sh
@@ -120,19 +121,24 @@ class Cluster:
             if name in self._connectors and self._connectors[name].poll() is None:
                 os.killpg(self._connectors[name].pid, number)
 
+    def _note_if_dead(self, name: str) -> None:
+        if self._running[name].poll() is not None:
+            self._recorder.write("deaths", process=name, exit=self._running[name].returncode)
+
     def kill(self, *names):
         for name in names:
             self._kill_connector(name)
-            if self._running[name].poll() is not None:
-                self._recorder.write("deaths", process=name, exit=self._running[name].returncode)
+            self._note_if_dead(name)
         self._signal(names, signal.SIGKILL)
         for name in names:
             self._running.pop(name).wait()
 
-    def ask_to_stop(self, name: str) -> None:
+    def ask_to_stop(self, name: str, await_end: Callable[[str, Callable[[], bool]], None]) -> None:
         self._kill_connector(name)
+        self._note_if_dead(name)
         self._running[name].terminate()
-        self._running.pop(name).wait()
+        await_end(f"{name} has stopped", lambda: self._running[name].poll() is not None)
+        del self._running[name]
 
     def stop(self):
         self.kill(*self._running)

@@ -763,5 +763,5 @@ SCENARIOS = {
     "loss-gap": [*each(N.lose_only_disk, KINDS[:2], how="old", repair="gap"), *each(N.lose_only_disk, KINDS[:2], how="empty", repair="gap")],
     "loss-blackout": [partial(N.lose_two_disks_in_blackout, repair=repair) for repair in ("resend", "resend", "gap")],
 }
-ONLY_WITH = {**dict.fromkeys(["disk", "amnesia", "relapse", "replace", "return", "move", "depose", "takeover", "amend-sources"], "replicated"),
+ONLY_WITH = {**dict.fromkeys(["disk", "amnesia", "relapse", "replace", "return", "move", "depose", "fence", "takeover", "amend-sources"], "replicated"),
              **dict.fromkeys(["loss", "loss-gap", "loss-blackout", "replace-running"], "local")}

@@ -23,9 +23,11 @@ from .delay_checks import GRACE_S
 from .deployment import Deployment, prepare
 from .driver import Driver, Stuck
 from .faults import CALM_S, ONLY_WITH, SCENARIOS, SPELL_S, Nemesis
+from .fencing import FENCINGS, Deposer
 from .figures import figures
 from .growth import GROWTH, Grower
 from .kafka import KAFKA_FAULTS, KafkaDriver, KafkaNemesis
+from .lanes import LaneSetter
 from .oracle import Oracle
 from .record import Record, Recorder
 from .restores import RESTORES, Restorer
@@ -39,7 +41,7 @@ from .workload import EPOCH_S, topology
 LOG_PROCESSES_A_SITE = 3
 PLACEMENTS = 4
 NEMESES = [(SCENARIOS, Nemesis), (ATTACKS, Assault), (RESTORES, Restorer), (SITE_FAULTS, SiteNemesis), (BACKUPS, Archivist), (GROWTH, Grower),
-           (KAFKA_FAULTS, KafkaNemesis), (STARVATIONS, Starver)]
+           (KAFKA_FAULTS, KafkaNemesis), (STARVATIONS, Starver), (FENCINGS, Deposer)]
 
 
 def setting(text):
@@ -51,7 +53,7 @@ def parse_options():
     parser = argparse.ArgumentParser(prog="faultcheck/run", description=__doc__)
     option = parser.add_argument
     option("step", nargs="?", choices=["prepare", "drive", "check"], help="one step alone, for a cluster on separate machines")
-    option("--scenario", choices=[*SCENARIOS, *RESTORES, *BACKUPS, *SITE_FAULTS, *GROWTH, *KAFKA_FAULTS, *STARVATIONS, *ATTACKS, "all", *SUITES], default="quick")
+    option("--scenario", choices=[*SCENARIOS, *RESTORES, *BACKUPS, *SITE_FAULTS, *GROWTH, *KAFKA_FAULTS, *STARVATIONS, *FENCINGS, *ATTACKS, "all", *SUITES], default="quick")
     option("--only", type=lambda names: names.split(","), metavar="A,B", help="for a suite: just the runs of these names, in this order")
     option("--jobs", type=int, default=4, help="for a suite: how many runs at a time. Each has its own share of the cores")
     option("--journal", choices=["replicated", "sites", "local"], help="default: replicated, unless the scenario needs local")
@@ -89,6 +91,7 @@ def parse_options():
     option("--as-machines", action="store_true", help="start each process with `obligo machine`, not `obligo node`")
     option("--crowded", action="store_true", help="do without the optimising compiler, which takes most of a short run's processor time")
     option("--client", action="store_true", help="add `obligo verdicts --follow` to the subscribers")
+    option("--lanes", type=lambda counts: counts.split(","), metavar="A,B", help="give each hub so many lanes, or go round several numbers")
     option("--tuning", type=setting, action="append", default=[], metavar="NAME=VALUE", help="a member of the deployment's tuning")
     option("--folder", type=Path, help="for the data, logs and record; default: a temporary one, kept only after a violation")
     option("--unjudged", action="store_true", help="only keep the record in --folder, for the step check, which needs no idle cores")
@@ -228,6 +231,8 @@ def run_here(options, folder):
     driver_type = HostileDriver if options.scenario in ATTACKS else {None: Driver, "kafka": KafkaDriver}.get(options.sources, SourceDriver)
     nemesis_type = next(nemesis for scenarios, nemesis in NEMESES if options.scenario in scenarios)
     driver = driver_type(deployment, recorder, options.seed, options.rate, options.change_rules, options.explain, options.rivals, options.lean)
+    if options.lanes:
+        driver.amenders.append(LaneSetter(options.lanes, deployment, recorder, options.seed))
     try:
         cluster.start(*deployment.processes)
         driver.start(options.obligo if options.client else None, options.out_of_phase)
@@ -247,7 +252,7 @@ def run_here(options, folder):
 
 def run_all(options):
     failed = []
-    for scenario in [*SCENARIOS, *RESTORES, *BACKUPS, *STARVATIONS, *ATTACKS]:
+    for scenario in [*SCENARIOS, *RESTORES, *BACKUPS, *STARVATIONS, *FENCINGS, *ATTACKS]:
         if options.journal in (None, ONLY_WITH.get(scenario, options.journal)):
             folder = ["--folder", options.folder / scenario] if options.folder else []
             if subprocess.run([sys.executable, *sys.argv, "--scenario", scenario, "--seed", str(options.seed), *folder]).returncode:

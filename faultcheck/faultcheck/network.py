@@ -82,4 +82,4 @@ class Network:
         return int(subprocess.check_output([sys.executable, echo.__file__, str(seconds), str(seed)]))
 
     def heal(self):
-        sh(" & ".join(f"ip netns exec {address} nft flush ruleset" for address in self._hosts) + "; wait")
+        sh(" & ".join(f"ip netns exec {address} nft 'add table ip faults; delete table ip faults'" for address in self._hosts) + "; wait")

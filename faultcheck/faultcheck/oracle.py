@@ -48,14 +48,32 @@ def without_lost(batches, gap):
     return [*(b for b in batches if (b["epoch"], b["offset"]) < first), gap, *(b for b in batches if b["epoch"] > last)]
 
 
+class Gaps:
+    """What the gaps of bad records allow an instance that the record does not decide, though no node has closed."""
+
+    def __init__(self, business: Any, batches: dict[str, list], record: Any) -> None:
+        continued = {node: [*sent, *(entry["batch"] for entry in record.read(f"sequel-{node}") if entry["batch"]["epoch"] > last_epoch_of(sent[-1]))]
+                     for node, sent in batches.items()}
+        self._continued = EpochView(Trace(business.groups, continued, business.first_epoch, state_starts(record)))
+        self._sent_through, self._continued_through = (min(last_epoch_of(sent[-1]) for sent in each.values()) for each in (batches, continued))
+
+    def allowed(self, rule: Any, instance: Any, trigger: Any) -> tuple:
+        """It is owed `undecided` once every node has ended its windows. Before that it may have it only if their rest would not decide it."""
+        last_read = instance.epoch + rule.formula.reach()
+        if last_read <= self._sent_through:
+            return ("undecided",)
+        if last_read <= self._continued_through and not self._continued.decided_before(inf, rule, instance, trigger):
+            return None, "undecided"
+        return (None,)
+
+
 class Oracle:
     def __init__(self, business, record):
         groups, self._is_open_ended = business.groups, bool(business.sources)  # Sources never close.
         sent = {node: record.batches(node) for node in (stream.partition("-")[2] for stream in record.streams("batches-"))}
         batches = {node: [entry["batch"] for entry in entries] for node, entries in sent.items()}
         self._trace = Trace(groups, batches, business.first_epoch, state_starts(record))
-        # Bad records leave gaps. An instance that they leave undecided is owed that once every node has ended its windows.
-        self._gaps_decide_through = min(last_epoch_of(each[-1]) for each in batches.values()) if business.is_mapped else None
+        self._gaps = Gaps(business, batches, record) if business.is_mapped else None
         self._as_sent = View(self._trace, {node: [entry["at"] for entry in entries] for node, entries in sent.items()})
         self._as_due = View(self._trace, {node: [entry["due"] for entry in entries] for node, entries in sent.items()})
         self._by_epoch = EpochView(self._trace)
@@ -89,8 +107,8 @@ class Oracle:
         verdict, provable_at = self._as_sent.judge(rule, instance, trigger)
         due_at = self._as_due.judge(rule, instance, trigger)[1]
         allowed = (None,) if self._is_open_ended and verdict == "undecided" else (verdict,)
-        if allowed == (None,) and self._gaps_decide_through and rule.has_deadline():
-            allowed = ("undecided",) if instance.epoch + rule.formula.reach() <= self._gaps_decide_through else (None, "undecided")
+        if allowed == (None,) and self._gaps:
+            allowed = self._gaps.allowed(rule, instance, trigger)
         if end < inf and not rule.has_deadline() and not self._by_epoch.decided_before(end, rule, instance, trigger):
             allowed += ("undecided",)
         if any(abandoned.rule == rule.name and end <= abandoned.start for abandoned in self._abandonments):

@@ -29,6 +29,7 @@ HELD_US = 600_000  # the longest that a writer holds a record back
 WRITERS = 2
 TIMEOUT_S, RETRY_S = 1.5, 3
 MOST_RECORDS_A_POST = 2000
+SEQUEL_EPOCHS = 400  # more than the longest window of a payment
 POSTS_TO_BE_KNOWN, SELDOM_S = 6, 2.5  # A seldom writer is silent for longer than the lateness, once its node knows it.
 
 
@@ -177,6 +178,13 @@ class Source(threading.Thread):
         batch = self._workload.batch(self.node, number)
         return mapped.with_gaps(batch) if self._deployment.business.is_mapped else batch
 
+    def note_sequel(self) -> None:
+        """What the node would have been sent next. It shows which open instances further events could decide."""
+        with self._lock:
+            first = self._sealable - self._workload.first_epoch
+            for number in range(first, first + SEQUEL_EPOCHS):
+                self._recorder.write(f"sequel-{self.node}", batch=self._batch(number))
+
     def record_of(self, events: list, time_us: int) -> dict:
         return mapped.as_record(events, time_us) if self._deployment.business.is_mapped else as_record(events[0], time_us)
 
@@ -243,6 +251,11 @@ class SourceDriver(Driver):
 
     def _probers(self):
         return []
+
+    def halt(self) -> None:
+        super().halt()
+        for source in self.ledgers.values() if self.deployment.business.is_mapped else ():
+            source.note_sequel()
 
     def _settle(self):
         """The writers never stop. What is due by now is owed, and later verdicts need only be right."""

@@ -44,7 +44,7 @@ class Starver(Nemesis):
     def restart_in_turn(self) -> None:
         for name in self._everyone:
             with self._fault(f"{name} is asked to stop, and is started again", [name], True):
-                self._cluster.ask_to_stop(name)
+                self._cluster.ask_to_stop(name, self._driver.wait_for)
                 self._cluster.start(name)
                 self._driver.await_health()
 

@@ -60,6 +60,7 @@ REGRESSIONS = {
     "restore-log-closed": f"--scenario restore-log-closed {RESTORED} --tuning checkpoint_epochs=6000",
     "backup": f"--scenario backup {RESTORED} --retention 100",
     "backup-old": f"--scenario backup {RESTORED} --retention 100 --days-old 3",
+    "fence": "--scenario fence --nodes 4 --rate 100 --lean",
     "cut-source": "--scenario cut-source --nodes 5 --rate 300 --seconds 45",
 }
 # The same faults under other tunings and other rules, with many verdicts that rest on every node's silence.
@@ -79,6 +80,10 @@ TUNINGS = {
     "loss-gap-counts": f"--scenario loss-gap {LIGHT} --change-rules",
     "closing-counts": f"--scenario closing {LIGHT} --change-rules",
     "loss-random": f"--scenario loss {RANDOM} --retention 100",
+    "storm-lanes": f"--scenario storm {LIGHT} --logins 500 --lanes 2 --change-rules --seconds 150",
+    "jabs-lanes": f"--scenario jabs {RANDOM} --lanes 2 --halts --seconds 150 --tuning checkpoint_epochs=20",
+    "crash-lanes": f"--scenario crash {LIGHT} --logins 500 --lanes 1 --change-rules --retention 100 --client",
+    "hubs-lanes": f"--scenario hubs {ACCOUNTS} --logins 500 --lanes 2,1,4,0 --sites 2 --nodes 6",
 }
 APART = "--sites 3 --apart 40 --nodes 9 --rate 300 --lean"
 SITES = {
