@@ -1,5 +1,7 @@
 package obligo.storage;
 
+import java.time.Duration;
+
 /**
  * Hears when a replica starts and stops leading. The calls come in order, on the store's threads,
  * possibly before the replica's {@code open} has returned, and must not block.
@@ -17,5 +19,13 @@ public interface Leadership {
    */
   default boolean isCatchingUp() {
     return false;
+  }
+
+  /**
+   * For how long whoever uses this lead has been at its present piece of work, or zero while it has
+   * none. One that hangs goes on counting after the lead is lost.
+   */
+  default Duration timeInStep() {
+    return Duration.ZERO;
   }
 }

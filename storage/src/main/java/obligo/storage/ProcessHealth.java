@@ -19,6 +19,11 @@ public interface ProcessHealth {
     return 1;
   }
 
+  /** The same for most of that time, and not at its worst. It falls sooner after an overload. */
+  default int usualSlowdown() {
+    return slowdown();
+  }
+
   /** Whether its code is compiled, so that it could take over a monitor under load. */
   default boolean isWarm() {
     return true;

@@ -54,6 +54,9 @@ final class Cluster<R> implements AutoCloseable {
 
   final Set<Integer> cold = ConcurrentHashMap.newKeySet();
 
+  /** What the users of the seats' leads say of themselves. */
+  final Map<Integer, Duration> timesInStep = new ConcurrentHashMap<>();
+
   /** The seats that have too many requests waiting to say where they stand. */
   final Set<Integer> busy = ConcurrentHashMap.newKeySet();
 
@@ -134,6 +137,11 @@ final class Cluster<R> implements AutoCloseable {
           @Override
           public void lost() {
             termLed.set(0);
+          }
+
+          @Override
+          public Duration timeInStep() {
+            return timesInStep.getOrDefault(seat, Duration.ZERO);
           }
         };
     running.put(seat, new Running<>(store, opener.open(store, group, leadership), termLed));

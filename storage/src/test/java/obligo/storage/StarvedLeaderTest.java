@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,9 @@ class StarvedLeaderTest {
 
   /** Twice the time for which seat 0 must have kept up. */
   private static final Duration TIME_TO_HAND_BACK = Duration.ofMillis(2400);
+
+  /** Twice the time for which a leader must have been behind. */
+  private static final Duration TIME_TO_GIVE_UP = Duration.ofMillis(4800);
 
   private Cluster<Journal> cluster;
 
@@ -90,6 +94,49 @@ class StarvedLeaderTest {
 
     cluster.slowdowns.clear();
     await("seat 0 leads again", () -> cluster.leader() == 0);
+  }
+
+  @Test
+  void aStarvedLeaderThatIsBehindHandsOverToTheSeatThatHasRoom() {
+    cluster.slowdowns.put(0, 11);
+    cluster.slowdowns.put(1, 11);
+    cluster.timesInStep.put(0, Duration.ofMillis(1));
+
+    await("seat 2 leads", () -> cluster.termLed(2) > 0);
+
+    assertHolds(cluster, 2, 0, 2);
+  }
+
+  @Test
+  void itRestsBeforeItTakesTheLeadBack() throws InterruptedException {
+    cluster.slowdowns.put(0, 11);
+    cluster.timesInStep.put(0, Duration.ofMillis(1));
+    await("another seat leads", () -> cluster.termLed(1) + cluster.termLed(2) > 0);
+
+    cluster.slowdowns.clear();
+    cluster.timesInStep.clear();
+    Thread.sleep(TIME_TO_HAND_BACK);
+
+    assertThat(cluster.leader()).isNotZero();
+    await("seat 0 leads again", () -> cluster.termLed(0) > 0);
+  }
+
+  @Test
+  void anOverloadOfAllMachinesChangesNoLeader() throws InterruptedException {
+    cluster.slowdowns.putAll(Map.of(0, 25, 1, 4, 2, 4));
+    cluster.timesInStep.put(0, Duration.ofHours(1));
+    long term = cluster.termLed(0);
+
+    Thread.sleep(TIME_TO_GIVE_UP);
+
+    assertThat(cluster.termLed(0)).isEqualTo(term);
+  }
+
+  @Test
+  void aLeaderWhoseHostHangsHandsOverThoughItHasRoom() {
+    cluster.timesInStep.put(0, Duration.ofHours(1));
+
+    await("another seat leads", () -> cluster.termLed(1) + cluster.termLed(2) > 0);
   }
 
   @Test

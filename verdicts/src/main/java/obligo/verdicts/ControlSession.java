@@ -63,6 +63,9 @@ final class ControlSession {
   private long reportedMs;
   private long unhinderedMs;
 
+  /** Whether the control log has granted more epochs since the last step. */
+  private boolean isGrantedMore;
+
   /** The list holds the partition's versions after the first, and grows. */
   ControlSession(
       int partition,
@@ -167,9 +170,11 @@ final class ControlSession {
       return Long.MAX_VALUE;
     }
     beganMs = reported == null ? nowMs : beganMs;
-    if (reported == null || (!isCold && reached <= own.limit())) {
+    // A slow hub may use up each grant before it has logged it, which is no fault of that log.
+    if (reported == null || (!isCold && (reached <= own.limit() || isGrantedMore))) {
       unhinderedMs = nowMs;
     }
+    isGrantedMore = false;
     boolean hasCommitted = own.commands() > commandsAtFirst;
     if (isCold && !hasCommitted && !hasMarkedItsStart && isLevel()) {
       hasMarkedItsStart = true; // These terms change nothing, but count as a command.
@@ -220,6 +225,7 @@ final class ControlSession {
       case ControlAnswer.Refusal why -> refusal = why;
       case ControlAnswer.Terms given -> {
         refusal = null;
+        isGrantedMore |= given.grant().limit() > Objects.requireNonNull(standing).limit();
         terms = given;
         newestVersion = Math.max(newestVersion, given.version());
         if (given.affect(Objects.requireNonNull(standing)) && !isProposed(given, standing)) {

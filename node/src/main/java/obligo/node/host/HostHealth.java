@@ -13,6 +13,11 @@ record HostHealth(Jvm jvm, Links copy) implements ProcessHealth {
   }
 
   @Override
+  public int usualSlowdown() {
+    return jvm.waits().usualSlowdown();
+  }
+
+  @Override
   public boolean isWarm() {
     return jvm.isWarm().getAsBoolean();
   }

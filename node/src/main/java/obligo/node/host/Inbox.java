@@ -1,5 +1,7 @@
 package obligo.node.host;
 
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +22,10 @@ final class Inbox implements Executor {
   private final LinkedBlockingQueue<Runnable> queue = new LinkedBlockingQueue<>();
   private final AtomicLong packetBytes = new AtomicLong();
   private final AtomicBoolean wakeQueued = new AtomicBoolean();
+  private final List<Inbox> parts = new CopyOnWriteArrayList<>();
+  private volatile long burstNanos = System.nanoTime();
+  private volatile boolean isAwaited;
+  private volatile boolean isPaused;
   private volatile boolean closed;
   private Runnable closing = () -> {};
 
@@ -35,8 +41,20 @@ final class Inbox implements Executor {
   }
 
   /** A new inbox with one of so many equal parts of this one's room. */
-  Inbox part(int parts) {
-    return new Inbox(maxPacketBytes / parts);
+  Inbox part(int count) {
+    var part = new Inbox(maxPacketBytes / count);
+    parts.add(part);
+    return part;
+  }
+
+  /**
+   * How long ago its thread last came for a burst, or 0 while that has nothing to do. If a part's
+   * thread has been away for longer, that counts. Any thread may call this.
+   */
+  long nanosInStep() {
+    boolean rests = isPaused || (isAwaited && queue.isEmpty());
+    long own = rests ? 0 : Math.max(1, System.nanoTime() - burstNanos);
+    return parts.stream().mapToLong(Inbox::nanosInStep).reduce(own, Math::max);
   }
 
   /** Queues the delivery of a packet of this length, if there is room. */
@@ -67,12 +85,23 @@ final class Inbox implements Executor {
    * not let the queue grow until all in it is stale.
    */
   void runBurst(long waitMs, long lastStepMs) throws InterruptedException {
+    isAwaited = waitMs > 0;
     Runnable next = queue.poll(waitMs, TimeUnit.MILLISECONDS);
-    long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(lastStepMs);
+    burstNanos = System.nanoTime();
+    isAwaited = false;
+    long endNanos = burstNanos + TimeUnit.MILLISECONDS.toNanos(lastStepMs);
     for (int done = 1; next != null; done++) {
       next.run();
       next = done < LEAST_BURST || System.nanoTime() - endNanos < 0 ? queue.poll() : null;
     }
+  }
+
+  /** Lets what comes in this time gather, and then runs it. */
+  void runBurstAfter(long pauseMs) throws InterruptedException {
+    isPaused = true;
+    Thread.sleep(pauseMs);
+    isPaused = false;
+    runBurst(0, 0);
   }
 
   /** For the monitor's thread, on which the action runs too. */

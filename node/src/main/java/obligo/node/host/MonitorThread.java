@@ -87,6 +87,10 @@ final class MonitorThread implements Leadership, AutoCloseable {
 
   private volatile boolean closed;
   private volatile @Nullable Running running;
+
+  /** That of the monitor which runs or is being made. */
+  private volatile @Nullable Inbox inboxInUse;
+
   private volatile Map<Integer, String> spoiled = Map.of();
   private volatile @Nullable String whyTheLogWaits;
   private volatile @Nullable String whyThePartitionHalted;
@@ -128,6 +132,12 @@ final class MonitorThread implements Leadership, AutoCloseable {
   @Override
   public boolean isCatchingUp() {
     return isCatchingUp;
+  }
+
+  @Override
+  public Duration timeInStep() {
+    Inbox inbox = inboxInUse;
+    return Duration.ofNanos(inbox == null ? 0 : inbox.nanosInStep());
   }
 
   private synchronized void change(long newTerm) {
@@ -296,10 +306,10 @@ final class MonitorThread implements Leadership, AutoCloseable {
   /** Returns when the lead has changed or the monitor has thrown. */
   private void runMonitor(Factory factory, long change) throws InterruptedException {
     Inbox inbox = new Inbox(Math.min(heap.partOf(HeapShare.INBOX), MOST_INBOX_BYTES));
+    inboxInUse = inbox;
     try (var _ = heap.open()) {
       long ownTerm = term;
       if (ownTerm != NO_TERM) {
-
         beganMs = nowMs();
         Monitor monitor = factory.create(ownTerm, inbox);
         running = new Running(monitor, inbox);
@@ -332,6 +342,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
       }
     } finally {
       running = null;
+      inboxInUse = null;
       hasBegun = true;
       hasLease = false;
       isCatchingUp = false;
@@ -374,8 +385,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
     inbox.runBurst(dueMs - endMs, endMs - startMs);
     long restMs = Math.min(dueMs, startMs + BETWEEN_STEPS_MS) - nowMs();
     if (restMs > 0) {
-      Thread.sleep(restMs);
-      inbox.runBurst(0, 0);
+      inbox.runBurstAfter(restMs);
     }
   }
 

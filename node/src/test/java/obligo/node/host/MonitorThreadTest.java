@@ -284,6 +284,31 @@ class MonitorThreadTest {
   }
 
   @Test
+  void theTimeInAStepGrowsWhileTheMonitorHangsEvenAfterTheLeadHasGone() {
+    Probe probe = running(0);
+    Await.until("it rests", () -> thread.timeInStep().isZero());
+    var mayGoOn = new CompletableFuture<Boolean>();
+
+    probe.inbox.execute(mayGoOn::join);
+    try {
+      Await.until("it has hung a while", () -> thread.timeInStep().toMillis() > 50);
+      thread.lost();
+      Await.until("it hangs on", () -> thread.timeInStep().toMillis() > 100);
+    } finally {
+      mayGoOn.complete(true);
+    }
+
+    Await.until("it has ended", () -> thread.timeInStep().isZero());
+  }
+
+  @Test
+  void aLaneThatHangsCountsForItsHub() {
+    Inbox _ = running(0).inbox.part(2);
+
+    Await.until("it shows", () -> thread.timeInStep().toMillis() > 50);
+  }
+
+  @Test
   void aFullInboxDropsPacketsButNoTasks() throws InterruptedException {
     Inbox inbox = new Inbox(1000);
     AtomicInteger ran = new AtomicInteger();

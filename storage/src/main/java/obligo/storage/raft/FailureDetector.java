@@ -51,6 +51,10 @@ final class FailureDetector {
     return Math.min(health.slowdown(), Pulse.MOST_SLOWDOWN);
   }
 
+  int ownUsualSlowdown() {
+    return health.usualSlowdown();
+  }
+
   /** For how long a seat that {@link #isThere} may be silent. */
   Duration longestSilence() {
     return timeout.multipliedBy(Math.max(LEAST_STRETCH, slowdown()));

@@ -34,11 +34,13 @@ public final class LeaderTerm {
    */
   private static final byte[] BARRIER = {};
 
+  private record Pending(CompletableFuture<List<byte[]>> replies, long sinceNanos) {}
+
   private final Peers peers;
   private final Division division;
   private final long term;
   private final ClientId client;
-  private final Queue<CompletableFuture<List<byte[]>>> pending = new ArrayDeque<>();
+  private final Queue<Pending> pending = new ArrayDeque<>();
   private final Confirmations confirmations = new Confirmations();
   private final Runnable wakeSenders;
   private final long beganNanos = System.nanoTime();
@@ -71,6 +73,12 @@ public final class LeaderTerm {
 
   synchronized boolean isWaiting() {
     return !pending.isEmpty();
+  }
+
+  /** For how long its oldest pending command has waited. */
+  synchronized Duration longestWait() {
+    return Duration.ofNanos(
+        pending.isEmpty() ? 0 : System.nanoTime() - pending.element().sinceNanos());
   }
 
   /** Gives the machine's replies once the command is applied, or fails if the term ends first. */
@@ -141,9 +149,9 @@ public final class LeaderTerm {
 
   /** The oldest pending command has been applied. */
   void applied(List<byte[]> replies) {
-    CompletableFuture<List<byte[]>> oldest = dequeue();
+    Pending oldest = dequeue();
     if (oldest != null) {
-      oldest.complete(replies);
+      oldest.replies().complete(replies);
     }
   }
 
@@ -154,7 +162,7 @@ public final class LeaderTerm {
   }
 
   public void end(String reason) {
-    List<CompletableFuture<List<byte[]>>> orphans;
+    List<Pending> orphans;
     synchronized (this) {
       if (!over) {
         boolean isHandover =
@@ -168,15 +176,15 @@ public final class LeaderTerm {
       orphans = List.copyOf(pending);
       pending.clear();
     }
-    orphans.forEach(orphan -> orphan.completeExceptionally(ended()));
+    orphans.forEach(orphan -> orphan.replies().completeExceptionally(ended()));
     confirmations.failAll(ended());
   }
 
   private synchronized boolean enqueue(CompletableFuture<List<byte[]>> replies) {
-    return !over && pending.add(replies);
+    return !over && pending.add(new Pending(replies, System.nanoTime()));
   }
 
-  private synchronized @Nullable CompletableFuture<List<byte[]>> dequeue() {
+  private synchronized @Nullable Pending dequeue() {
     return pending.poll();
   }
 

@@ -306,6 +306,11 @@ public final class Member implements AutoCloseable {
     return leadership.isCatchingUp();
   }
 
+  /** See {@link Leadership#timeInStep}. */
+  Duration hostTimeInStep() {
+    return leadership.timeInStep();
+  }
+
   /** Whether it has been elected, and has no term until an entry of its term is applied. */
   boolean awaitsItsFirstEntry() {
     return division.getInfo().isLeader() && !division.getInfo().isLeaderReady();

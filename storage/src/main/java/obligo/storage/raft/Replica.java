@@ -262,7 +262,7 @@ public final class Replica implements AutoCloseable {
       case APPEND -> receiver.append(in, supervisor.room()).write(out);
       case VOTE -> receiver.vote(in, out);
       case TAKE_OVER -> receiver.takeOver(in, out);
-      case STANDING -> member.standing(supervisor.isFitToLead()).write(out);
+      case STANDING -> member.standing(supervisor.isFitToInherit()).write(out);
       case SNAPSHOT -> {
         // Before the file is read, so that no cut can come between the two unnoticed.
         long last = disk.snapshot().last().getIndex();

@@ -106,6 +106,11 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
         && member().map(running -> running.machine().isWhole()).orElse(true);
   }
 
+  /** Whether another seat may hand it the lead. */
+  boolean isFitToInherit() {
+    return isFitToLead() && succession.mayInherit();
+  }
+
   void setLeaving(boolean leaving) {
     isLeaving = leaving;
   }

@@ -10,8 +10,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when a leader gives up its lead: when it is stuck, cut off, unfit or about to stop, or
- * when seat 0 is fit again, is warm and has room.
+ * Decides when a leader gives up its lead: when it is stuck, cut off, unfit or about to stop, when
+ * it is under {@linkplain LeaderStrain strain} and another seat has room, or when seat 0 is fit
+ * again, is warm and has room.
  */
 final class Succession {
   private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
@@ -34,11 +35,13 @@ final class Succession {
   private final long steadyNanos;
   private final long catchingUpNanos;
   private final Stall stall = new Stall(System.nanoTime());
+  private final LeaderStrain strain;
   private long termLed;
   private long leadsSinceNanos;
 
   Succession(Peers peers, Duration electionTimeout) {
     this.peers = peers;
+    this.strain = new LeaderStrain(electionTimeout, System.nanoTime());
     this.steadyNanos = STEADY_IN_ELECTION_TIMEOUTS * electionTimeout.toNanos();
     this.catchingUpNanos = CATCHING_UP_IN_ELECTION_TIMEOUTS * electionTimeout.toNanos();
   }
@@ -65,12 +68,31 @@ final class Succession {
   void review(Member member, boolean fitToLead) {
     member.reviewLeadership();
     long ledNanos = member.leaderTerm().map(LeaderTerm::ageNanos).orElse(0L);
+    boolean isStrained = strain.review(signsOf(member), System.nanoTime());
     if (!fitToLead) {
       boolean _ = handToAnyFit(member);
+    } else if (isStrained && handToAWarmOne(member)) {
+      LOG.warn(
+          "{} was far behind, since its process is short of cores or its monitor hangs", peers);
+      strain.noteHandedOver(System.nanoTime());
     } else if (peers.seat() != 0 && isTimeToHandBack(ledNanos, member.isHostCatchingUp())) {
       var self = new StandIn(ledNanos, peers.detector().ownSlowdown(), member.isHostCatchingUp());
       boolean _ = handTo(member, 0, steadyNanos, heir -> isWorthHandingBack(heir, self));
     }
+  }
+
+  private LeaderStrain.Signs signsOf(Member member) {
+    Optional<LeaderTerm> led = member.leaderTerm();
+    return new LeaderStrain.Signs(
+        led.isPresent(),
+        member.hostTimeInStep(),
+        led.map(LeaderTerm::longestWait).orElse(Duration.ZERO),
+        peers.detector().ownUsualSlowdown());
+  }
+
+  /** See {@link LeaderStrain#mayInherit}. */
+  boolean mayInherit() {
+    return strain.mayInherit(System.nanoTime());
   }
 
   /** Returns whether a handover has begun. A seat that is warm and has room comes first. */

@@ -34,6 +34,7 @@ class GrantTest implements Conditions {
 
   private final Set<List<Address>> lost = new HashSet<>();
   private final Set<Integer> cutOffFromControl = new HashSet<>();
+  private long commitMs = 5;
   private final RestorableCluster cluster = new RestorableCluster(RULE, Tuning.DEFAULT, this);
 
   @ParameterizedTest
@@ -171,6 +172,18 @@ class GrantTest implements Conditions {
   }
 
   @Test
+  void aHubThatIsTooSlowForItsGrantsGoesOnAndDoesNotBlameTheControlLog() {
+    cluster.trade(100);
+    commitMs = 7_000;
+
+    for (int second = 0; second < 40; second++) {
+      cluster.trade(10);
+      assertThat(whyWaiting(1)).isEmpty();
+    }
+    assertThat(cluster.verdicts("paid", 1, 0, 300)).hasSize(300);
+  }
+
+  @Test
   void aChangeStartsWithinSixSeconds() {
     cluster.trade(105);
     assertThat(cluster.change(BREAKING)).isBetween(105L, 165L);
@@ -259,7 +272,7 @@ class GrantTest implements Conditions {
 
   @Override
   public long commitMs(int hub, byte[] command) {
-    return 5;
+    return commitMs;
   }
 
   private void assertPrompt(int till, int epochs) {

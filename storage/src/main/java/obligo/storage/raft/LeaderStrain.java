@@ -1,0 +1,78 @@
+package obligo.storage.raft;
+
+import java.time.Duration;
+import obligo.storage.ProcessHealth;
+
+/**
+ * Finds that a leader cannot do its work where another seat might: it has been behind for long, and
+ * either its process is starved or its host hangs. Being behind is not enough, since a successor
+ * would have the same work. The reasons are in journal/a-starved-leader.md.
+ */
+final class LeaderStrain {
+  private static final int BEHIND_IN_ELECTION_TIMEOUTS = 16;
+  private static final int HUNG_IN_ELECTION_TIMEOUTS = 100;
+  private static final int FIRST_REST_IN_ELECTION_TIMEOUTS = 100;
+  private static final int LONGEST_REST_IN_FIRST_RESTS = 16;
+
+  /** A longer time between two reviews was a pause, which says nothing of the work. */
+  private static final int LONGEST_ROUND_IN_ELECTION_TIMEOUTS = 2;
+
+  /** Time that was spare makes up for so much time behind. */
+  private static final int WORTH_OF_SPARE_TIME = 3;
+
+  /** Above this, a process that has room is at least twice as quick. */
+  private static final int MOST_BEARABLE_SLOWDOWN = 2 * ProcessHealth.MOST_SLOWDOWN_WITH_ROOM;
+
+  /**
+   * How a replica is doing at one moment.
+   *
+   * @param inStep see {@link obligo.storage.Leadership#timeInStep}
+   * @param uncommitted for how long its oldest command has waited
+   * @param slowdown see {@link ProcessHealth#usualSlowdown}
+   */
+  record Signs(boolean leads, Duration inStep, Duration uncommitted, int slowdown) {}
+
+  private final long timeoutNanos;
+  private long reviewedNanos;
+  private long behindNanos;
+  private long restNanos;
+  private volatile long restEndsNanos;
+  private volatile boolean isHung;
+
+  LeaderStrain(Duration electionTimeout, long nowNanos) {
+    timeoutNanos = electionTimeout.toNanos();
+    reviewedNanos = nowNanos;
+    restEndsNanos = nowNanos;
+  }
+
+  /** Returns whether it should give the lead to a seat that has room. */
+  boolean review(Signs now, long nowNanos) {
+    long passed =
+        Math.min(nowNanos - reviewedNanos, LONGEST_ROUND_IN_ELECTION_TIMEOUTS * timeoutNanos);
+    reviewedNanos = nowNanos;
+    boolean isBehind = now.inStep().isPositive() || now.uncommitted().toNanos() > timeoutNanos;
+    long change = isBehind ? passed : -WORTH_OF_SPARE_TIME * passed;
+    long enough = BEHIND_IN_ELECTION_TIMEOUTS * timeoutNanos;
+    behindNanos = now.leads() ? Math.clamp(behindNanos + change, 0, enough) : 0;
+    isHung = now.inStep().toNanos() > HUNG_IN_ELECTION_TIMEOUTS * timeoutNanos;
+    return behindNanos == enough && (isHung || now.slowdown() > MOST_BEARABLE_SLOWDOWN);
+  }
+
+  /**
+   * Its machine may have room only because the lead has gone. So it rests, and twice as long as
+   * last time if it could not keep the lead after that.
+   */
+  void noteHandedOver(long nowNanos) {
+    long first = FIRST_REST_IN_ELECTION_TIMEOUTS * timeoutNanos;
+    long longest = LONGEST_REST_IN_FIRST_RESTS * first;
+    restNanos =
+        nowNanos - restEndsNanos < longest ? Math.clamp(2 * restNanos, first, longest) : first;
+    restEndsNanos = nowNanos + restNanos;
+    behindNanos = 0;
+  }
+
+  /** Whether a lead may be handed to it. It can always be elected. Any thread may call this. */
+  boolean mayInherit(long nowNanos) {
+    return !isHung && nowNanos - restEndsNanos >= 0;
+  }
+}
