@@ -1,5 +1,6 @@
 package obligo.engine;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -235,7 +236,7 @@ public final class NodeMonitor implements Monitor {
     long workAtMs = owner == null || durable == null ? followStates() : work(owner, durable);
     afterAStep.run();
     callTheLog();
-    long sendAtMs = Math.min(sessions.flush(), records.dueMs());
+    long sendAtMs = Math.min(sessions.flush(), recordDueMs());
     return Math.min(
         Math.min(sendAtMs, producer.retryAtMs()), Math.min(workAtMs, nowMs + REVIEW_EVERY_MS));
   }
@@ -430,15 +431,20 @@ public final class NodeMonitor implements Monitor {
 
   private void callTheLog() {
     var everyReplica = new Address(hub, Address.EVERY_REPLICA);
-    Consumer<byte[]> toAnyHub = message -> transport.sendLogMessage(everyReplica, message, nowMs);
-    producer.warnOfALeap(toAnyHub);
+    List<byte[]> toAnyHub = new ArrayList<>(0);
+    producer.warnOfALeap(toAnyHub::add);
     timeTheRecord();
     oldestNews = RecordTimer.NEVER;
     if (producer.retryAtMs() <= nowMs && producer.seeksHub(nowMs)) {
-      producer.drain(nowMs, toAnyHub);
-    } else if (Math.min(producer.retryAtMs(), records.dueMs()) <= nowMs) {
+      producer.drain(nowMs, toAnyHub::add);
+    } else if (Math.min(producer.retryAtMs(), recordDueMs()) <= nowMs) {
       transport.sendBy(hub, nowMs);
     }
+    transport.sendLogMessages(everyReplica, toAnyHub, nowMs);
+  }
+
+  private long recordDueMs() {
+    return Math.max(records.dueMs(), producer.pauseEndsMs(nowMs));
   }
 
   @Override

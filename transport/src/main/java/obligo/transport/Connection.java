@@ -31,7 +31,6 @@ final class Connection {
 
   private static final int GREETING_MS = 200;
   private static final int REQUEST_PAUSE_MS = 150;
-  private static final int LOG_BYTES_A_PACKET = 1 << 20;
 
   /** A stream that cannot be read begins again after a pause, which doubles while that recurs. */
   private static final int FIRST_SPOILED_MS = 2_000;
@@ -335,7 +334,8 @@ final class Connection {
       boolean hasStream = isOpen && (owesPacket || segment != null);
       transport.send(
           new Address(peer, replica),
-          new Packet(takeLogMessages(), hasStream ? header(request) : null, segment),
+          new Packet(
+              Packet.takeLogMessages(logMessages), hasStream ? header(request) : null, segment),
           nowMs);
       request = Packet.Request.NOTHING;
       owesPacket &= !hasStream;
@@ -362,15 +362,5 @@ final class Connection {
         stream.takenDigest(),
         stream.acknowledged(),
         what);
-  }
-
-  private List<byte[]> takeLogMessages() {
-    int count = 0;
-    for (long bytes = 0; count < logMessages.size() && bytes < LOG_BYTES_A_PACKET; count++) {
-      bytes += logMessages.get(count).length;
-    }
-    List<byte[]> taken = List.copyOf(logMessages.subList(0, count));
-    logMessages.subList(0, count).clear();
-    return taken;
   }
 }

@@ -68,6 +68,18 @@ record Packet(List<byte[]> logMessages, @Nullable Header stream, @Nullable Segme
   private static final int REQUEST_SHIFT = 5;
   private static final int IS_GOSSIP = 128;
   private static final Request[] REQUESTS = Request.values();
+  private static final int LOG_BYTES_A_PACKET = 1 << 20;
+
+  /** Removes the first of these messages, as many as one packet takes. */
+  static List<byte[]> takeLogMessages(List<byte[]> waiting) {
+    int count = 0;
+    for (long bytes = 0; count < waiting.size() && bytes < LOG_BYTES_A_PACKET; count++) {
+      bytes += waiting.get(count).length;
+    }
+    List<byte[]> taken = List.copyOf(waiting.subList(0, count));
+    waiting.subList(0, count).clear();
+    return taken;
+  }
 
   byte[] toBytes() {
     var out = new ByteWriter(32 + (segment == null ? 0 : segment.payload.length));

@@ -17,6 +17,12 @@ final class Outbox {
   /** Evidence with the longest text takes one round trip, and holds up later verdicts no longer. */
   private static final int WINDOW_BYTES = 3 << 20;
 
+  /** A log that has left records unacknowledged for longer than a failover takes is behind. */
+  private static final int BEHIND_MS = 2_000;
+
+  /** After so long it is probed half as often, which is still more often than a stream is. */
+  private static final int FAR_BEHIND_MS = 10_000;
+
   private static final int CONGESTED_BYTES = 4 << 20;
   private static final int PROBE_BYTES = 1 << 10;
 
@@ -72,6 +78,13 @@ final class Outbox {
     return waiting.isEmpty() ? 0 : nowMs - waiting.getFirst().writtenMs;
   }
 
+  /** While the log is behind, records need not follow each other more closely than probes do. */
+  long pauseEndsMs(long nowMs) {
+    return unacknowledgedMs(nowMs) > BEHIND_MS
+        ? waiting.getLast().writtenMs + betweenProbesMs(nowMs)
+        : Long.MIN_VALUE;
+  }
+
   long acknowledgedCuts() {
     return batches - waiting.size();
   }
@@ -110,7 +123,7 @@ final class Outbox {
 
   void send(long fencingToken, long nowMs, Consumer<byte[]> toHub) {
     if (isOverdue(nowMs) && sent > acknowledged) {
-      resendAtMs = nowMs + RESEND_MS;
+      resendAtMs = nowMs + betweenProbesMs(nowMs);
       byte[] probe = slice(acknowledged, (int) Math.min(PROBE_BYTES, sent - acknowledged));
       probeEnd = acknowledged + probe.length;
       toHub.accept(
@@ -129,6 +142,10 @@ final class Outbox {
       sentDigest = StreamDigest.extend(sentDigest, bytes, 0, bytes.length);
       toHub.accept(segment.toBytes());
     }
+  }
+
+  private int betweenProbesMs(long nowMs) {
+    return unacknowledgedMs(nowMs) > FAR_BEHIND_MS ? 2 * RESEND_MS : RESEND_MS;
   }
 
   private boolean maySend() {

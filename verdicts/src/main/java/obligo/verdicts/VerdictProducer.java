@@ -239,6 +239,14 @@ public final class VerdictProducer {
         : Math.min(Math.min(outbox.dueMs(), pages.dueMs()), window.dueMs(lease.pending));
   }
 
+  /**
+   * Until when news is worth no packet of its own. A hub that is behind pays for each record and
+   * packet, so it catches up sooner with fewer. An owner that waits for the log does not pause.
+   */
+  public long pauseEndsMs(long nowMs) {
+    return wantsPromptAck ? Long.MIN_VALUE : outbox.pauseEndsMs(nowMs);
+  }
+
   /** Whether messages should go to every replica of the hub, because none is known to answer. */
   public boolean seeksHub(long nowMs) {
     return lease == null

@@ -120,9 +120,6 @@ public final class Sessions implements Peers {
 
   private static final int FEW_HUBS = 4;
 
-  /** A hub is probed after a second, and is silent once it has ignored that for so long. */
-  private static final int SILENT_MS = 300;
-
   /** Messages gather for the workers up to this size, before the host is asked for room again. */
   private static final int MOST_UNDECODED_BYTES = 1 << 17;
 
@@ -152,7 +149,7 @@ public final class Sessions implements Peers {
   /** The peers whose messages wait for keys, or within {@link #deliver} for the workers. */
   private final BitSet holding = new BitSet();
 
-  private final BitSet silentHubs = new BitSet();
+  private final SilentHubs silentHubs;
   private final Turns turns;
   private final ThinFlows flows;
   private final Reasking reasking;
@@ -184,6 +181,7 @@ public final class Sessions implements Peers {
     nextBatch = new long[sessions.length];
     turns = new Turns(self);
     flows = new ThinFlows(layout);
+    silentHubs = new SilentHubs(layout);
     reasking = new Reasking(host.rowsAskedAgainAtOnce());
     transport = new Transport(layout, self, wire, new Streams());
   }
@@ -398,7 +396,7 @@ public final class Sessions implements Peers {
     if (relay == self || !mayWait || !flows.isWorthRelaying(node)) {
       return ask(node, batch, listener);
     }
-    OutgoingBatch asked = open(silentHubs.get(relay) ? node : relay, batch, listener);
+    OutgoingBatch asked = open(silentHubs.contains(relay) ? node : relay, batch, listener);
     asked.relay = relay;
     relayedAtMs = nowMs;
     return send(asked, 0);
@@ -436,15 +434,10 @@ public final class Sessions implements Peers {
 
   /** Asks the nodes of a silent hub directly, until it is back. */
   private void reviewRelays() {
-    boolean hasChanged = false;
-    for (int hub = layout.hub(0); hub < layout.participants(); hub++) {
-      boolean isSilent = transport.silenceMs(hub, nowMs) >= SILENT_MS;
-      hasChanged |= isSilent != silentHubs.get(hub);
-      silentHubs.set(hub, isSilent);
-    }
+    boolean hasChanged = silentHubs.review(hub -> transport.silenceMs(hub, nowMs), nowMs);
     for (OutgoingBatch asked : hasChanged ? List.copyOf(outgoing.values()) : NO_BATCHES) {
       if (asked.relay != OutgoingBatch.NO_RELAY) {
-        int peer = silentHubs.get(asked.relay) ? asked.obligations.nodes()[0] : asked.relay;
+        int peer = silentHubs.contains(asked.relay) ? asked.obligations.nodes()[0] : asked.relay;
         if (peer != asked.peer) {
           askAgainWhole(asked, peer);
         }

@@ -41,6 +41,9 @@ class SessionsTest {
   private long bytesSent;
   private int cutOff = -1;
 
+  /** It takes no step, and what is sent to it waits. */
+  private int inALongStep = -1;
+
   SessionsTest() {
     for (int participant = 0; participant < LAYOUT.participants(); participant++) {
       parties.add(new Party(participant, 1));
@@ -125,6 +128,33 @@ class SessionsTest {
     run(5_000);
     assertThat(parties.get(NODE).resumedAfter).endsWith(7L, 9L);
     assertThat(parties.get(NODE).replies).filteredOn(each -> !each.isCancelled()).hasSize(2);
+  }
+
+  @Test
+  void aRelayThatSpeaksOnlyBetweenLongStepsIsPassedByUntilItIsSteady() {
+    var replies = parties.get(NODE).replies;
+    forward(1);
+    takeALongStepOfTheRelay();
+    takeALongStepOfTheRelay();
+    var open = replies.stream().filter(each -> !each.isCancelled()).toList();
+
+    for (int step = 0; step < 10; step++) {
+      takeALongStepOfTheRelay();
+    }
+    assertThat(open).hasSize(3).noneMatch(each -> each.isCancelled());
+
+    run(11_000);
+    assertThat(open).allMatch(each -> each.isCancelled());
+    assertThat(replies).filteredOn(each -> !each.isCancelled()).hasSize(13);
+  }
+
+  private void takeALongStepOfTheRelay() {
+    inALongStep = HUB;
+    forward(1);
+    parties.get(FAR_HUB).sessions.notify(HUB, new Notice.LowWatermark(nowMs));
+    run(2_000);
+    inALongStep = -1;
+    run(500);
   }
 
   @Test
@@ -469,8 +499,10 @@ class SessionsTest {
   private void run(long ms) {
     for (long endMs = nowMs + ms; nowMs < endMs; nowMs += 10) {
       for (Party party : parties) {
-        party.sessions.deliver(nowMs);
-        var _ = party.sessions.flush();
+        if (parties.indexOf(party) != inALongStep) {
+          party.sessions.deliver(nowMs);
+          var _ = party.sessions.flush();
+        }
       }
     }
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Random;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import obligo.backtest.Budget;
 import obligo.model.Batch;
@@ -22,6 +23,7 @@ class SlowLogTest extends StoringCluster {
   private final Random random = new Random(0);
   private boolean isSlow;
   private long proposedBytes;
+  private long packetsToTheHub;
 
   SlowLogTest() {
     super(
@@ -38,6 +40,32 @@ class SlowLogTest extends StoringCluster {
   public long commitMs(int hub, byte[] command) {
     proposedBytes += isSlow ? command.length : 0;
     return isSlow ? 4_000 : 0;
+  }
+
+  @Override
+  public void carry(Address from, Address to, byte[] packet, LongConsumer arriveAfterMs) {
+    packetsToTheHub += from.participant() == A && to.equals(new Address(HUB, 0)) ? 1 : 0;
+    super.carry(from, to, packet, arriveAfterMs);
+  }
+
+  @Test
+  void aHubThatIsFarBehindIsSentFewerRecordsAndLosesNone() {
+    long usual = packetsInTenSeconds();
+    cluster.leader(HUB).orElseThrow().pause(25_000);
+    long _ = packetsInTenSeconds();
+
+    assertThat(packetsInTenSeconds()).isLessThan(usual * 2 / 3);
+
+    idle(100);
+    assertThat(verdicts).hasSize(300).containsOnly(Verdict.BROKEN);
+  }
+
+  private long packetsInTenSeconds() {
+    long before = packetsToTheHub;
+    for (int left = 100; left > 0; left--) {
+      seal(A, notes(epoch).subList(0, 1));
+    }
+    return packetsToTheHub - before;
   }
 
   @Test
