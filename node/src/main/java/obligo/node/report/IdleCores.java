@@ -7,7 +7,10 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 
-/** Measures how much of their time the cores that this process may use have been idle. */
+/**
+ * Measures how much of their time the cores that this process may use have been idle, less what a
+ * virtual machine's host has taken from them. Such a host is slow to wake an idle core, too.
+ */
 final class IdleCores {
   private static final String ALLOWED = "Cpus_allowed:";
 
@@ -16,6 +19,7 @@ final class IdleCores {
 
   private static final int IDLE = 3;
   private static final int WAITING_FOR_A_DISK = 4;
+  private static final int STOLEN = 7;
 
   private final Path proc;
   private long idleTicks;
@@ -38,7 +42,7 @@ final class IdleCores {
             && !name.equals("cpu")
             && allowed.testBit(Integer.parseInt(name.substring("cpu".length())))) {
           long[] ticks = words.stream().skip(1).limit(COLUMNS).mapToLong(Long::parseLong).toArray();
-          idle += ticks[IDLE] + ticks[WAITING_FOR_A_DISK];
+          idle += ticks[IDLE] + ticks[WAITING_FOR_A_DISK] - ticks[STOLEN];
           all += Arrays.stream(ticks).sum();
         }
       }

@@ -46,6 +46,16 @@ class CoreWaitsTest {
   }
 
   @Test
+  void idleCoresAreNoRoomIfTheirHostTakesAsMuch() throws IOException {
+    var waits = new CoreWaits(proc);
+    count("1", 100, 1_200);
+    ofAHundredTicks(16, 39);
+    waits.sample();
+
+    assertThat(waits.worstSlowdown()).isEqualTo(13);
+  }
+
+  @Test
   void aProcessThatHardlyRunsIsNotStarved() throws IOException {
     var waits = new CoreWaits(proc);
     count("1", 1, 15);
@@ -65,13 +75,17 @@ class CoreWaitsTest {
     assertThat(Diagnosis.ofCores("p", 5, idle, 100)).isEmpty();
   }
 
-  /** The process may use only the second core. The first is always idle. */
   private void idleOfAHundredTicks(int idle) throws IOException {
+    ofAHundredTicks(idle, 0);
+  }
+
+  /** The process may use only the second core. The first is always idle. */
+  private void ofAHundredTicks(int idle, int stolen) throws IOException {
     Files.writeString(proc.resolve("self/status"), "Cpus_allowed:\t00000000,00000002\n");
     Files.writeString(
         proc.resolve("stat"),
-        "cpu  0 0 0 0\ncpu0 0 0 0 100 0 0 0 0 0 0\ncpu1 %d 0 0 %d 0 0 0 0 0 0\nctxt 7\n"
-            .formatted(100 - idle, idle));
+        "cpu  0 0 0 0\ncpu0 0 0 0 100 0 0 0 0 0 0\ncpu1 %d 0 0 %d 0 0 0 %d 0 0\nctxt 7\n"
+            .formatted(100 - idle - stolen, idle, stolen));
   }
 
   private void count(String thread, long ranMs, long waitedMs) throws IOException {

@@ -20,8 +20,8 @@ final class LeaderStrain {
   /** Time that was spare makes up for so much time behind. */
   private static final int WORTH_OF_SPARE_TIME = 3;
 
-  /** Above this, a process that has room is at least twice as quick. */
-  private static final int MOST_BEARABLE_SLOWDOWN = 2 * ProcessHealth.MOST_SLOWDOWN_WITH_ROOM;
+  /** From this on, a process that has room is at least twice as quick. */
+  private static final int STARVED_SLOWDOWN = 2 * ProcessHealth.MOST_SLOWDOWN_WITH_ROOM;
 
   /**
    * How a replica is doing at one moment.
@@ -55,7 +55,7 @@ final class LeaderStrain {
     long enough = BEHIND_IN_ELECTION_TIMEOUTS * timeoutNanos;
     behindNanos = now.leads() ? Math.clamp(behindNanos + change, 0, enough) : 0;
     isHung = now.inStep().toNanos() > HUNG_IN_ELECTION_TIMEOUTS * timeoutNanos;
-    return behindNanos == enough && (isHung || now.slowdown() > MOST_BEARABLE_SLOWDOWN);
+    return behindNanos == enough && (isHung || now.slowdown() >= STARVED_SLOWDOWN);
   }
 
   /**

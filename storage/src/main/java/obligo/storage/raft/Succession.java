@@ -28,6 +28,11 @@ final class Succession {
 
   private static final int FAR_LESS = 2 * ALIKE;
 
+  /**
+   * Multiples of the golden ratio, less their whole parts, are spread evenly however many they are.
+   */
+  private static final double GOLDEN_RATIO = 1.618033988749895;
+
   /** How a leader that is not seat 0 is doing. */
   record StandIn(long ledNanos, int slowdown, boolean isCatchingUp) {}
 
@@ -36,6 +41,7 @@ final class Succession {
   private final long catchingUpNanos;
   private final Stall stall = new Stall(System.nanoTime());
   private final LeaderStrain strain;
+  private long handBackFromNanos = System.nanoTime();
   private long termLed;
   private long leadsSinceNanos;
 
@@ -77,8 +83,25 @@ final class Succession {
       strain.noteHandedOver(System.nanoTime());
     } else if (peers.seat() != 0 && isTimeToHandBack(ledNanos, member.isHostCatchingUp())) {
       var self = new StandIn(ledNanos, peers.detector().ownSlowdown(), member.isHostCatchingUp());
-      boolean _ = handTo(member, 0, steadyNanos, heir -> isWorthHandingBack(heir, self));
+      boolean _ =
+          handTo(
+              member,
+              0,
+              steadyNanos,
+              heir -> hasItsTurn(isWorthHandingBack(heir, self), System.nanoTime()));
     }
+  }
+
+  /**
+   * All stand-ins see a machine gain room in the same second, and their replays together would fill
+   * it again. So each that has had to wait goes on waiting for a time of its own.
+   */
+  boolean hasItsTurn(boolean isWorthIt, long nowNanos) {
+    if (!isWorthIt) {
+      handBackFromNanos =
+          nowNanos + (long) (peers.group().participant() * GOLDEN_RATIO % 1 * steadyNanos);
+    }
+    return isWorthIt && nowNanos - handBackFromNanos >= 0;
   }
 
   private LeaderStrain.Signs signsOf(Member member) {

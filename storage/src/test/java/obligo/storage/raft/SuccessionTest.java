@@ -6,20 +6,32 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import obligo.storage.Group;
 import obligo.storage.Settings;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SuccessionTest {
   private final Settings settings = Settings.defaults("b", Path.of("unused"));
-  private final Succession succession =
-      new Succession(
-          new Peers(
-              new Group(0, List.of("a", "b", "c")),
-              settings,
-              (_, _, _) -> new CompletableFuture<>()),
-          settings.electionTimeout());
+  private final Succession succession = successionOf(0);
+
+  @Test
+  void standInsThatHaveWaitedForRoomHandBackOneAfterAnother() {
+    long[] waitsMs =
+        IntStream.range(0, 8).mapToLong(this::waitMsOnceThereIsRoom).sorted().toArray();
+
+    assertThat(IntStream.range(1, 8).mapToLong(each -> waitsMs[each] - waitsMs[each - 1]))
+        .allMatch(gapMs -> gapMs >= 400);
+    assertThat(waitsMs[7]).isLessThan(5_000);
+  }
+
+  @Test
+  void oneThatHasNotHadToWaitHandsBackAtOnce() {
+    assertThat(successionOf(3).hasItsTurn(true, System.nanoTime())).isTrue();
+  }
 
   @ParameterizedTest
   @CsvSource({
@@ -52,5 +64,23 @@ class SuccessionTest {
 
     assertThat(succession.isWorthHandingBack(new Pulse(ofSeatZero, true, 0), standIn))
         .isEqualTo(handsBack);
+  }
+
+  private long waitMsOnceThereIsRoom(int participant) {
+    Succession own = successionOf(participant);
+    assertThat(own.hasItsTurn(false, 0)).isFalse();
+    return LongStream.range(0, 60_000)
+        .filter(ms -> own.hasItsTurn(true, Duration.ofMillis(ms).toNanos()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Succession successionOf(int participant) {
+    return new Succession(
+        new Peers(
+            new Group(participant, List.of("a", "b", "c")),
+            settings,
+            (_, _, _) -> new CompletableFuture<>()),
+        settings.electionTimeout());
   }
 }
