@@ -27,6 +27,11 @@ public interface Monitor {
 
   MonitorStatus status();
 
+  /** The same, but it may leave out the waits and costly rules, and so walk no instances. */
+  default MonitorStatus briefStatus() {
+    return status();
+  }
+
   /** Whether it holds its lease, without which it judges nothing and answers nobody. */
   default boolean hasLease() {
     return true;

@@ -30,6 +30,19 @@ public record MonitorStatus(
     Map<String, Long> costly,
     @Nullable JournalNeed need) {
 
+  public MonitorStatus withWaitsOf(MonitorStatus other) {
+    return new MonitorStatus(
+        recovered,
+        progressedThrough,
+        loggedThrough,
+        unloggedMs,
+        openInstances,
+        logged,
+        other.waits,
+        other.costly,
+        need);
+  }
+
   /**
    * Instances that wait for a node's answers, counted by the name of their rule.
    *

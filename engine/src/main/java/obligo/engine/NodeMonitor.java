@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import obligo.engine.catchup.EventOwner;
 import obligo.engine.durable.DurablePath;
@@ -17,6 +18,7 @@ import obligo.engine.gate.Pressure;
 import obligo.engine.heap.KeyRoom;
 import obligo.engine.heap.ProcessHeap;
 import obligo.engine.late.LateMatches;
+import obligo.engine.owner.Waits;
 import obligo.engine.parallel.Parallelism;
 import obligo.engine.parallel.Workers;
 import obligo.engine.rules.PlanCache;
@@ -449,10 +451,19 @@ public final class NodeMonitor implements Monitor {
 
   @Override
   public MonitorStatus status() {
+    return status(EventOwner::waits);
+  }
+
+  @Override
+  public MonitorStatus briefStatus() {
+    return status(_ -> new Waits());
+  }
+
+  private MonitorStatus status(Function<EventOwner, Waits> waits) {
     return owner == null
         ? Producers.RECOVERING
         : Producers.status(
-            producer, owner.waits(), release.need(), /* knowsAllInstances= */ true, nowMs);
+            producer, waits.apply(owner), release.need(), /* knowsAllInstances= */ true, nowMs);
   }
 
   /** Notes how long its journal took to save a batch. Any thread may call this. */

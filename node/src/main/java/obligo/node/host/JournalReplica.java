@@ -82,6 +82,7 @@ public final class JournalReplica extends Replica {
   private volatile @Nullable Schema declared;
   private volatile @Nullable SavedEpochs epochs;
   private final Object reviewing = new Object();
+  private final PacedStatus statuses = new PacedStatus(MonitorThread::nowMs);
   private JournalState state = new JournalState.Starting();
   private Position counted = Position.START;
   private long countedTerm = -1;
@@ -665,6 +666,6 @@ public final class JournalReplica extends Replica {
   private Progress progress(Monitor monitor) {
     SavedEpochs saved = Objects.requireNonNull(epochs);
     boolean closed = saved.closed();
-    return new Progress(saved.next() - 1, closed, monitor.status());
+    return new Progress(saved.next() - 1, closed, statuses.of(monitor));
   }
 }
