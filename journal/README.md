@@ -174,6 +174,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Giving the simulator a processor and a link](finite-capacity.md)
 - [A simulator as harsh as life](a-harsher-simulator.md)
 - [Faults and overload at full size](faults-at-full-size.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Four thousand nodes](four-thousand-nodes.md)
 - [A hub whose members lag](many-laggards.md)
 - [Attacking totals, the gate and a hub's laggards](attacking-totals-the-gate-and-laggards.md)
