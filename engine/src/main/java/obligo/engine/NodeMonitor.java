@@ -565,7 +565,11 @@ public final class NodeMonitor implements Monitor {
   private final class Host implements Sessions.Host {
     @Override
     public void accept(Obligations batch, long answeredThrough, Reply reply) {
-      (durable == null ? settler : durable.answerer()).accept(batch, answeredThrough, reply);
+      if (durable == null) {
+        settler.accept(batch, answeredThrough, reply);
+      } else {
+        durable.accept(sessions.askerOf(reply), batch, answeredThrough, reply);
+      }
     }
 
     @Override

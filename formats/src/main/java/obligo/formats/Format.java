@@ -108,7 +108,7 @@ public enum Format {
   REPLICATION(Scope.BETWEEN_PROCESSES, 'P', 7),
 
   /** What monitors say in their sessions. */
-  MONITOR_FRAMES(Scope.BETWEEN_PROCESSES, 'F', 9),
+  MONITOR_FRAMES(Scope.BETWEEN_PROCESSES, 'F', 10),
 
   /** The binary body of {@code POST /v1/batches}. */
   BATCH_REQUEST(Scope.EXTERNAL, 'B', 1),

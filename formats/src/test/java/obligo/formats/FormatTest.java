@@ -48,6 +48,7 @@ class FormatTest {
           "monitor-frames.6",
           "monitor-frames.7",
           "monitor-frames.8",
+          "monitor-frames.9",
           "replication.4",
           "replication.5",
           "replication.6");

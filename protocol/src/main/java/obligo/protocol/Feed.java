@@ -14,29 +14,43 @@ import obligo.planner.Values;
  * <ul>
  *   <li>For an index, the value is how many events of its epoch have the key.
  *   <li>For a state, it is the key's new value, or {@link #RESET} plus the new value of all keys.
- *       They come in order of epochs, and a reset comes first in its epoch. Each session's first
- *       answer begins with a reset, and then has the keys that differ.
+ *       They come in order of epochs. A reset has the key 0, and comes first in its epoch. Each
+ *       session's first answer begins with a reset, and then has the keys that differ.
  *   <li>If the feed {@code namesBusyKeys}, a change of a key that was off may have the value {@link
  *       #BUSY} instead. The node must then be asked about that key from that epoch on, and what the
  *       feed still says of it counts for nothing.
  * </ul>
  *
  * @param queries the state's, or any of the index
+ * @param filter the number of a keeper's {@link Lasting.Filter}, or {@link #NO_FILTER}
  */
-public record Feed(List<Query> queries, int partition, int partitions, boolean namesBusyKeys) {
+public record Feed(
+    List<Query> queries, int partition, int partitions, boolean namesBusyKeys, int filter) {
+  public static final int NO_FILTER = 0;
   public static final int RESET = 3;
   public static final int BUSY = 2 * RESET;
 
   /** It stands above the partition in the row's key. */
   private static final long NAMES_BUSY_KEYS = 1L << Integer.SIZE;
 
+  private static final int FILTER_SHIFT = Integer.SIZE + 1;
+
   /** One that tells every change. */
   public Feed(List<Query> queries, int partition, int partitions) {
-    this(queries, partition, partitions, false);
+    this(queries, partition, partitions, false, NO_FILTER);
   }
 
   public Feed namingBusyKeys() {
-    return new Feed(queries, partition, partitions, true);
+    return new Feed(queries, partition, partitions, true, filter);
+  }
+
+  public Feed filteredBy(int number) {
+    return new Feed(queries, partition, partitions, namesBusyKeys, number);
+  }
+
+  /** For any batch. */
+  public static int filterOf(Obligations batch) {
+    return isFeed(batch) ? (int) (batch.keyHigh(0) >>> FILTER_SHIFT) : NO_FILTER;
   }
 
   public static boolean isFeed(Obligations batch) {
@@ -49,7 +63,8 @@ public record Feed(List<Query> queries, int partition, int partitions, boolean n
         queries,
         (int) batch.keyHigh(0),
         (int) batch.keyLow(0),
-        (batch.keyHigh(0) & NAMES_BUSY_KEYS) != 0);
+        (batch.keyHigh(0) & NAMES_BUSY_KEYS) != 0,
+        filterOf(batch));
   }
 
   /** The batch that asks these nodes for it, from an epoch on. */
@@ -58,7 +73,7 @@ public record Feed(List<Query> queries, int partition, int partitions, boolean n
     for (Query query : queries) {
       var _ = batch.number(new Question(query.name(), Need.NODES, true));
     }
-    long key = partition | (namesBusyKeys ? NAMES_BUSY_KEYS : 0);
+    long key = partition | (namesBusyKeys ? NAMES_BUSY_KEYS : 0) | (long) filter << FILTER_SHIFT;
     var _ = batch.add(0, key, partitions, Values.NONE, from, Epochs.FOREVER);
     return batch;
   }

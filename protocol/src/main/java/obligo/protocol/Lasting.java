@@ -1,5 +1,6 @@
 package obligo.protocol;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -96,6 +97,32 @@ public sealed interface Lasting extends Frame {
 
   /** The reply: the last epoch that the member has ended. */
   record SoFar(long epoch) implements Lasting {}
+
+  /**
+   * A keeper tells a member which keys to send in the {@link Feed}s that name this filter: those
+   * whose first bits are among the cells. It sends no other change until the member has replied.
+   *
+   * @param cells in ascending order
+   */
+  record Filter(int number, Change change, IntList cells) implements Lasting {
+    public static final int CELL_BITS = 24;
+
+    /** Their ordinals are sent. */
+    public enum Change {
+      ADD,
+      REPLACE,
+      /** All keys are wanted, as they are before a session's first filter. */
+      DROP
+    }
+  }
+
+  /**
+   * The reply.
+   *
+   * @param epoch the last that the member may have fed without the change
+   * @param withheld how many keys it has left out since its last reply
+   */
+  record Filtering(int number, long epoch, long withheld) implements Lasting {}
 
   /** From an owner, and only after {@link Resumed} unless it is {@link Resume}. */
   sealed interface ToSettler extends Lasting {}

@@ -1,5 +1,6 @@
 package obligo.protocol;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.protocol.Lasting.Filter.Change;
 import obligo.protocol.Lasting.Tag;
 
 /** Codes the frames of {@link Lasting}: a byte for the kind, and then the fields. */
@@ -32,6 +34,8 @@ final class LastingCodec {
   private static final int TAKES_PREFIXES = 18;
   private static final int NEEDS_WHOLE_KEYS = 19;
   private static final int DIVIDE = 20;
+  private static final int FILTER = 21;
+  private static final int FILTERING = 22;
 
   /** So the sum over all owners cannot overflow. */
   private static final long MOST_OPEN = 1L << 42;
@@ -58,6 +62,13 @@ final class LastingCodec {
       case Lasting.SoFar(long epoch) -> {
         out.writeByte(SO_FAR);
         EpochCoding.write(out, epoch);
+      }
+      case Lasting.Filter filter -> write(out, filter);
+      case Lasting.Filtering(int number, long epoch, long withheld) -> {
+        out.writeByte(FILTERING);
+        out.writeVarint(number);
+        EpochCoding.write(out, epoch);
+        out.writeVarint(withheld);
       }
       case Lasting.Back _ -> out.writeByte(BACK);
       case Lasting.LeftOut(int member) -> {
@@ -173,6 +184,10 @@ final class LastingCodec {
       case RESUME -> readResume(in);
       case HOW_FAR -> new Lasting.HowFar();
       case SO_FAR -> new Lasting.SoFar(EpochCoding.read(in));
+      case FILTER -> readFilter(in);
+      case FILTERING ->
+          new Lasting.Filtering(
+              in.readInt(), EpochCoding.read(in), in.readAtMost(Long.MAX_VALUE / 2));
       case BACK -> new Lasting.Back();
       case LEFT_OUT -> new Lasting.LeftOut(in.readInt());
       case REST -> new Lasting.Rest();
@@ -200,6 +215,29 @@ final class LastingCodec {
       case NEWS, NEWS_OF_SEVERAL -> readNews(message, kind);
       default -> throw in.bad("a frame about lasting obligations is of an unknown kind");
     };
+  }
+
+  private static void write(ByteWriter out, Lasting.Filter filter) {
+    out.writeByte(FILTER);
+    out.writeVarint(filter.number());
+    out.writeVarint(filter.change().ordinal());
+    out.writeVarint(filter.cells().size());
+    int next = 0;
+    for (int cell : filter.cells()) {
+      out.writeVarint(cell - next);
+      next = cell + 1;
+    }
+  }
+
+  private static Lasting.Filter readFilter(ByteReader in) {
+    int number = in.readInt();
+    Change change = Change.values()[in.readBelow(Change.values().length)];
+    var cells = new IntArrayList();
+    for (int left = in.readCount(), next = 0; left > 0; left--) {
+      next += in.readBelow((1 << Lasting.Filter.CELL_BITS) - next);
+      cells.add(next++);
+    }
+    return new Lasting.Filter(number, change, cells);
   }
 
   private static Lasting.Resume readResume(ByteReader in) {

@@ -3,6 +3,7 @@ package obligo.protocol;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import obligo.logic.Facts;
 import obligo.model.BadInput;
 import obligo.planner.Need;
@@ -209,6 +210,19 @@ public final class Matches {
       System.arraycopy(words, order.rowAt(position) * WIDTH, sorted.words, position * WIDTH, WIDTH);
     }
     return sorted;
+  }
+
+  /** Those rows of a {@link Feed} whose keys pass a test, and its resets. */
+  public Matches onlyKeys(LongPredicate testOfKeyHigh) {
+    var some = new Matches();
+    some.isUnordered = isUnordered;
+    for (int row = 0; row < size; row++) {
+      boolean mayBeAReset = keyHigh(row) == 0 && value(row) >= Feed.RESET;
+      if (mayBeAReset || testOfKeyHigh.test(keyHigh(row))) {
+        some.addFed(keyHigh(row), keyLow(row), node(row), epoch(row), value(row), report(row));
+      }
+    }
+    return some;
   }
 
   /** Empties it, to be filled again. */

@@ -4,6 +4,7 @@ import static obligo.model.Epochs.FOREVER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,6 +110,8 @@ class GoldenFramesTest {
         new Lasting.LeftOut(1),
         new Lasting.HowFar(),
         new Lasting.SoFar(-1),
+        new Lasting.Filter(2, Lasting.Filter.Change.ADD, IntList.of(0, 1, 300, (1 << 24) - 1)),
+        new Lasting.Filtering(2, 40, 70_000),
         new Lasting.OfShare(
             3,
             new Lasting.Resume(

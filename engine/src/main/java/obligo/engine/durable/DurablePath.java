@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
 import obligo.engine.durable.history.EventHistory;
+import obligo.engine.durable.keeper.FeedFilters;
 import obligo.engine.durable.owner.AskedSources;
 import obligo.engine.durable.owner.Audit;
 import obligo.engine.durable.owner.Copier;
@@ -30,6 +31,7 @@ import obligo.planner.RulePlan;
 import obligo.protocol.Answerer;
 import obligo.protocol.InstanceId;
 import obligo.protocol.Lasting;
+import obligo.protocol.Obligations;
 import obligo.state.Tables;
 import obligo.verdicts.FailureWindow;
 import obligo.verdicts.VerdictProducer;
@@ -112,6 +114,7 @@ public final class DurablePath implements Handover {
 
   private final EventHistory history;
   private final DurableSettler settler;
+  private final FeedFilters filters;
   private final Deque<Saved> overlapping = new ArrayDeque<>();
   private boolean isCopyingLeft;
   private boolean isHeapShort;
@@ -164,6 +167,7 @@ public final class DurablePath implements Handover {
     audit = new Audit(context, producer, intake, owner);
     history = new EventHistory(context, ordinary);
     settler = new DurableSettler(context, ordinary.lastingStates(), nonce);
+    filters = new FeedFilters(context);
     saved = copier.next();
     handedOver = saved;
     endOfSaved = order.end();
@@ -224,8 +228,8 @@ public final class DurablePath implements Handover {
   }
 
   /** Takes every batch that is asked of this node, and passes it on to the ordinary settler. */
-  public Answerer answerer() {
-    return history;
+  public void accept(int asker, Obligations batch, long answeredThrough, Answerer.Reply reply) {
+    history.accept(batch, answeredThrough, filters.replyTo(asker, batch, reply));
   }
 
   /** Does a bounded amount of what that has to do first. True if any may be left. */
@@ -251,12 +255,15 @@ public final class DurablePath implements Handover {
       case Lasting.HowFar _ ->
           context.sender().accept(new Lasting.SoFar(context.journal().next() - 1), node);
       case Lasting.SoFar(long epoch) -> settler.rollCalls().noteReply(node, epoch);
+      case Lasting.Filter filter -> filters.receive(node, filter);
+      case Lasting.Filtering reply -> settler.keepers().receive(node, reply);
       case Lasting.OfShare _ -> throw new BadInput("A frame names two shares");
     }
   }
 
   /** The session with a participant has begun anew. */
   public void restarted(int participant) {
+    filters.restarted(participant);
     settler.restarted(participant);
     sources.restarted(participant);
   }

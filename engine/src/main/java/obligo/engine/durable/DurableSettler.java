@@ -11,10 +11,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import obligo.engine.durable.keeper.Keeper;
 import obligo.engine.durable.keeper.Keepers;
 import obligo.engine.durable.owner.AskedSource;
 import obligo.engine.durable.rows.DurableContext;
@@ -122,7 +124,7 @@ final class DurableSettler {
       case Lasting.Taken(int weight) -> feedOf(caller).noteTaken(weight);
       case Lasting.Rest _ -> {
         var _ = renew(feedOf(caller).account());
-        end(caller);
+        end(caller, /* mayResume= */ false);
         table.sweepAll();
       }
     }
@@ -132,10 +134,18 @@ final class DurableSettler {
     return rollCalls;
   }
 
+  Keepers keepers() {
+    return keepers;
+  }
+
   void restarted(int owner) {
+    keepers.restarted(owner);
     rollCalls.restarted(owner);
     resuming.keySet().removeIf(caller -> caller.owner() == owner);
-    feeds.keySet().stream().filter(caller -> caller.owner() == owner).toList().forEach(this::end);
+    feeds.keySet().stream()
+        .filter(caller -> caller.owner() == owner)
+        .toList()
+        .forEach(caller -> end(caller, /* mayResume= */ true));
   }
 
   /** Does about so much work on storing, and as much on answering. Returns when to call again. */
@@ -187,7 +197,7 @@ final class DurableSettler {
     return feed;
   }
 
-  private void end(Caller caller) {
+  private void end(Caller caller, boolean mayResume) {
     Feed feed = feeds.remove(caller);
     if (feed != null) {
       feed.cancel();
@@ -195,7 +205,7 @@ final class DurableSettler {
       unfinished.removeIf(each -> each.feeds.isEmpty());
       requests.removeIf(request -> request.feed().equals(feed));
       if (Keepers.isOfAShare(feed)) {
-        keepers.of(feed).remove(feed);
+        keepers.of(feed).remove(feed, mayResume);
       }
     }
   }
@@ -208,7 +218,7 @@ final class DurableSettler {
         || nodes[nodes.length - 1] >= context.layout().capacity()) {
       throw new BadInput("An owner's cursor is about what this node does not answer for");
     }
-    end(caller);
+    end(caller, /* mayResume= */ true);
     int account = share == null ? caller.owner() : keepers.accountOf(caller.owner(), share);
     // One that includes no batch has nothing to lose, and may be far behind.
     if (table.account(account).serves(cursor, nodes)
@@ -228,18 +238,28 @@ final class DurableSettler {
         };
     if (share == null) {
       afresh.accept(_ -> context.journal().next() - 1);
-    } else {
-      var asked = new Lasting.Resume(cursor, share);
-      resuming.put(caller, asked);
-      rollCalls.call(
-          share.members(),
-          ROLL_CALL_MS,
-          reached -> {
-            if (resuming.remove(caller, asked)) {
-              afresh.accept(node -> beforeTheFirstRow(asked, reached.applyAsLong(node)));
-            }
-          });
+      return;
     }
+    // A feed that began anywhere else would have each member asked once more.
+    Keeper keeper = keepers.of(share);
+    Optional<IntToLongFunction> followed = keeper.reached();
+    if (followed.isPresent() && !keeper.remembersKeys()) {
+      afresh.accept(followed.get());
+      return;
+    }
+    var asked = new Lasting.Resume(cursor, share);
+    resuming.put(caller, asked);
+    rollCalls.call(
+        share.members(),
+        ROLL_CALL_MS,
+        reached -> {
+          if (resuming.remove(caller, asked)) {
+            afresh.accept(
+                keeper.remembersKeys()
+                    ? node -> beforeTheFirstRow(asked, reached.applyAsLong(node))
+                    : keeper.reached().orElse(reached));
+          }
+        });
   }
 
   /**
@@ -265,7 +285,7 @@ final class DurableSettler {
             frame -> context.sender().accept(source.label(frame), caller.owner()));
     feeds.put(caller, feed);
     if (Keepers.isOfAShare(feed)) {
-      keepers.of(feed).add(feed);
+      keepers.of(feed).add(feed, kept);
     }
     feed.tell(new Lasting.Resumed(kept, start.mark()));
   }
@@ -311,7 +331,12 @@ final class DurableSettler {
             table.account(feed.account()).mark(),
             0,
             keys.size());
-    context.tables().whenSaved(() -> feed.addBatch(stored));
+    context
+        .tables()
+        .whenSaved(
+            Keepers.isOfAShare(feed)
+                ? () -> keepers.of(feed).addBatch(feed, stored)
+                : () -> feed.addBatch(stored));
     rowsSinceTheCut += keys.size();
   }
 

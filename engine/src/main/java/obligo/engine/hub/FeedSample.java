@@ -35,7 +35,8 @@ final class FeedSample {
             feed.queries(),
             feed.partition() * ONE_KEY_IN,
             feed.partitions() * ONE_KEY_IN,
-            feed.namesBusyKeys());
+            feed.namesBusyKeys(),
+            Feed.NO_FILTER);
     for (int node : nodes) {
       NodeListener listener = answers -> count(node, answers);
       inquiries.add(peers.ask(node, part.toBatch(new int[] {node}, first), listener));

@@ -376,8 +376,8 @@ class DurablePathTest {
     IntStream.range(1, 50).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
 
     assertThat(rows(cluster, Table.OBLIGATIONS)).isEqualTo(2 * 900);
-    assertThat(IntStream.range(0, NODES))
-        .allMatch(node -> cluster.stores().of(node).rows(Table.OBLIGATIONS) < 900);
+    assertThat(IntStream.range(0, NODES).map(it -> cluster.stores().of(it).rows(Table.OBLIGATIONS)))
+        .containsExactlyInAnyOrder(0, 900, 900);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package obligo.engine.durable.keeper;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -9,6 +11,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import obligo.engine.durable.rows.DurableContext;
 import obligo.engine.durable.settler.Feed;
@@ -31,6 +35,8 @@ public final class Keeper {
   /** A share's first question usually comes well within this time. */
   private static final int FIRST_QUESTION_MS = 10_000;
 
+  private record Orphan(Feed feed, long untilMs) {}
+
   private final DurableContext context;
   private final ObligationTable table;
   private final StoredQuestions questions;
@@ -39,8 +45,13 @@ public final class Keeper {
   /** A query of each index or state that a row may ask about. */
   private final Map<QueryName, Query> subjects = new LinkedHashMap<>();
 
-  /** By member, in order of epochs. One that has had its turn goes to the back. */
-  private final SequencedMap<Integer, List<MemberStream>> streams = new LinkedHashMap<>();
+  /** By member, in order of epochs. */
+  private final Map<Integer, List<MemberStream>> streams = new LinkedHashMap<>();
+
+  /** The same lists, which take turns. */
+  private final List<List<MemberStream>> inTurn;
+
+  private int nextTurn;
 
   /** The feeds that may lack a stream of some member. */
   private final Set<Feed> waiting = new LinkedHashSet<>();
@@ -48,15 +59,27 @@ public final class Keeper {
   /** For each feed, the number of parts that its owner has been asked for. */
   private final Map<Feed, Integer> partsTold = new LinkedHashMap<>();
 
+  /**
+   * By account, oldest first: the feeds whose owners have just gone. They stay in their streams, so
+   * that a successor need not have every member feed those seconds again.
+   */
+  private final SequencedMap<Integer, Orphan> orphans = new LinkedHashMap<>();
+
+  private long stepMs;
   private final RecentKeys recentKeys;
   private final ShareLoad load;
+  private final FilterRollout rollout;
+  private final ShareFilter filter;
+  private final MemberStream.Shared shared;
   private long unaskedSinceMs = Long.MAX_VALUE;
 
   Keeper(
       DurableContext context,
       ObligationTable table,
       StoredQuestions questions,
-      Lasting.Share share) {
+      Lasting.Share share,
+      int number,
+      IntPredicate hasAccount) {
     this.context = context;
     this.table = table;
     this.questions = questions;
@@ -64,6 +87,47 @@ public final class Keeper {
     recentKeys = new RecentKeys(context.durability());
     load = new ShareLoad(share, context.durability());
     share.members().forEach(member -> streams.put(member, new ArrayList<>(1)));
+    inTurn = List.copyOf(streams.values());
+    rollout = new FilterRollout(context, number);
+    streams.forEach(rollout::addMember);
+    filter = new ShareFilter(context, table, share, hasAccount, rollout, recentKeys, load);
+    shared = new MemberStream.Shared(share, recentKeys, load, filter, rollout);
+  }
+
+  ShareFilter filter() {
+    return filter;
+  }
+
+  FilterRollout rollout() {
+    return rollout;
+  }
+
+  /** Takes a batch that has just been saved, and gives it to its feed once members are ready. */
+  public void addBatch(Feed feed, Feed.Stored saved) {
+    filter.add(saved.batch().obligations(), () -> feed.addBatch(saved));
+  }
+
+  /** Whether it is worth beginning a new feed early, for the keys that its first rows missed. */
+  public boolean remembersKeys() {
+    return !filter.isOn();
+  }
+
+  /**
+   * How far it has looked up each member, if a new feed can join there. It cannot if the others are
+   * far behind, or have stopped in the middle of a stretch.
+   */
+  public Optional<IntToLongFunction> reached() {
+    IntToLongFunction reached =
+        member ->
+            requireNonNull(streams.get(member)).stream()
+                .filter(stream -> !stream.hasRowsLeft())
+                .mapToLong(MemberStream::lookedUp)
+                .reduce(Long.MIN_VALUE, Math::max);
+    long recent = context.journal().next() - context.durability().recentEpochs();
+    return reached.applyAsLong(context.node()) >= recent
+            && share.members().stream().allMatch(it -> reached.applyAsLong(it) > Long.MIN_VALUE)
+        ? Optional.of(reached)
+        : Optional.empty();
   }
 
   RecentKeys recentKeys() {
@@ -74,14 +138,32 @@ public final class Keeper {
     return load;
   }
 
-  public void add(Feed feed) {
+  /** Takes a new feed. If it is {@code kept}, it goes on from its owner's cursor. */
+  public void add(Feed feed, boolean kept) {
+    Orphan last = orphans.remove(feed.account());
+    if (last != null) {
+      leaveTheStreams(last.feed());
+      if (kept) {
+        feed.skipSilence(last.feed());
+      }
+    }
     waiting.add(feed);
     partsTold.put(feed, share.parts());
   }
 
-  public void remove(Feed feed) {
-    waiting.remove(feed);
+  /** Takes a feed that has been cancelled. */
+  public void remove(Feed feed, boolean mayResume) {
     partsTold.remove(feed);
+    if (mayResume && feed.takesEpochs()) {
+      long keptMs = context.durability().recentEpochs() * context.epochMs();
+      orphans.put(feed.account(), new Orphan(feed, stepMs + keptMs));
+    } else {
+      leaveTheStreams(feed);
+    }
+  }
+
+  private void leaveTheStreams(Feed feed) {
+    waiting.remove(feed);
     streams.values().forEach(all -> all.forEach(stream -> stream.feeds().remove(feed.account())));
   }
 
@@ -92,6 +174,10 @@ public final class Keeper {
 
   /** Does about so much work, and returns how much. */
   int step(int budget, long nowMs) {
+    stepMs = nowMs;
+    while (!orphans.isEmpty() && orphans.firstEntry().getValue().untilMs() <= nowMs) {
+      leaveTheStreams(orphans.pollFirstEntry().getValue().feed());
+    }
     unaskedSinceMs = Math.min(unaskedSinceMs, nowMs);
     if (subjects.isEmpty() && nowMs - unaskedSinceMs >= FIRST_QUESTION_MS) {
       unaskedSinceMs = nowMs;
@@ -103,13 +189,17 @@ public final class Keeper {
         streams.forEach((member, all) -> join(feed, member, all));
       }
     }
-    int work = 0;
+    int work = partsTold.isEmpty() ? 0 : filter.step(budget, nowMs);
     for (int left = streams.size(); left > 0 && work < budget; left--) {
-      var next = streams.pollFirstEntry();
-      streams.put(next.getKey(), next.getValue());
+      List<MemberStream> next = inTurn.get(nextTurn);
+      nextTurn = (nextTurn + 1) % inTurn.size();
+      // Most steps bring an answer from only a few members.
+      if (next.size() == 1 && next.getFirst().awaitsItsMember(subjects.size())) {
+        continue;
+      }
       for (int done = 1; done > 0 && work < budget; work += done) {
-        tend(next.getValue());
-        done = lookUp(next.getValue(), budget);
+        tend(next);
+        done = lookUp(next, budget);
       }
     }
     if (load.wantedParts() > share.parts()) {
@@ -141,12 +231,18 @@ public final class Keeper {
   }
 
   private void join(Feed feed, int member, List<MemberStream> all) {
-    if (all.stream().noneMatch(stream -> stream.feeds().containsKey(feed.account()))) {
-      all.add(
-          new MemberStream(
-              context, table, questions, share, recentKeys, load, member, feed.through(member)));
-      all.getLast().feeds().put(feed.account(), feed);
+    if (all.stream().anyMatch(stream -> stream.feeds().containsKey(feed.account()))) {
+      return;
     }
+    long through = feed.through(member);
+    for (MemberStream stream : all) {
+      if (stream.isBetweenStretches() && stream.lookedUp() == through) {
+        stream.feeds().put(feed.account(), feed);
+        return;
+      }
+    }
+    all.add(new MemberStream(context, table, questions, shared, member, through));
+    all.getLast().feeds().put(feed.account(), feed);
   }
 
   /** Ends stretches, leaves behind the feeds that have no credit, and merges streams that meet. */

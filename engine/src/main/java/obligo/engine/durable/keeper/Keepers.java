@@ -1,7 +1,10 @@
 package obligo.engine.durable.keeper;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import obligo.engine.durable.rows.DurableContext;
 import obligo.engine.durable.rows.Names;
 import obligo.engine.durable.rows.Progress;
@@ -12,6 +15,7 @@ import obligo.engine.durable.settler.RecentKeys;
 import obligo.engine.durable.settler.StoredQuestions;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.model.BadInput;
 import obligo.protocol.Lasting;
 import obligo.protocol.Question;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +52,9 @@ public final class Keepers {
   private final Names<Subject> subjects;
   private final Map<Lasting.Share, Keeper> byShare = new LinkedHashMap<>();
 
+  /** By the numbers of their filters, which begin with 1. */
+  private final List<Keeper> inOrder = new ArrayList<>();
+
   public Keepers(DurableContext context, ObligationTable table, StoredQuestions questions) {
     this.context = context;
     this.table = table;
@@ -60,6 +67,7 @@ public final class Keepers {
         of(subject.share()).follow(questions.query(subject.question()));
       }
     }
+    inOrder.forEach(keeper -> keeper.filter().noteEarlierRows());
   }
 
   public int accountOf(int owner, Lasting.Share share) {
@@ -75,8 +83,28 @@ public final class Keepers {
     return of(shareOf(feed));
   }
 
-  private Keeper of(Lasting.Share share) {
-    return byShare.computeIfAbsent(share, _ -> new Keeper(context, table, questions, share));
+  public Keeper of(Lasting.Share share) {
+    return byShare.computeIfAbsent(share, this::newKeeper);
+  }
+
+  private Keeper newKeeper(Lasting.Share share) {
+    IntPredicate hasAccount =
+        account -> account >= Source.FIRST_SHARE && shareOf(account).equals(share);
+    inOrder.add(new Keeper(context, table, questions, share, inOrder.size() + 1, hasAccount));
+    return inOrder.getLast();
+  }
+
+  public void receive(int member, Lasting.Filtering reply) {
+    if (reply.number() < 1 || reply.number() > inOrder.size()) {
+      throw new BadInput("A node confirms a filter that does not exist");
+    }
+    Keeper keeper = inOrder.get(reply.number() - 1);
+    keeper.rollout().confirm(member, reply.epoch());
+    keeper.filter().noteWithheld(reply.withheld());
+  }
+
+  public void restarted(int member) {
+    inOrder.forEach(keeper -> keeper.rollout().restarted(member));
   }
 
   public @Nullable RecentKeys recentKeysOf(Lasting.@Nullable Share share) {
@@ -103,6 +131,10 @@ public final class Keepers {
   }
 
   private Lasting.Share shareOf(Feed feed) {
-    return clients.get(feed.account() - Source.FIRST_SHARE).share();
+    return shareOf(feed.account());
+  }
+
+  private Lasting.Share shareOf(int account) {
+    return clients.get(account - Source.FIRST_SHARE).share();
   }
 }

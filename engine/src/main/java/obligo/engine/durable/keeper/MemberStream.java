@@ -29,6 +29,7 @@ import obligo.protocol.Answers;
 import obligo.protocol.Gap;
 import obligo.protocol.Lasting;
 import obligo.protocol.Matches;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One member's keys, for the feeds of a share that are equally far. Each stretch of epochs is
@@ -45,12 +46,22 @@ final class MemberStream {
   private record Check(
       StoredObligation obligation, byte[] key, long witness, AskedRows.Row asked) {}
 
+  /** What all streams of a share have in common. */
+  record Shared(
+      Lasting.Share share,
+      RecentKeys recentKeys,
+      ShareLoad load,
+      ShareFilter filter,
+      FilterRollout rollout) {}
+
   private final DurableContext context;
   private final ObligationTable table;
   private final StoredQuestions questions;
   private final Lasting.Share share;
   private final RecentKeys recentKeys;
   private final ShareLoad load;
+  private final ShareFilter filter;
+  private final FilterRollout rollout;
   private final int member;
   private final Map<Integer, Feed> feeds = new TreeMap<>();
   private final Map<QueryName, Tap> taps = new LinkedHashMap<>();
@@ -62,6 +73,9 @@ final class MemberStream {
   private long mostMatchesOfChecks;
   private boolean awaitsChecks;
 
+  /** One that had no answer when a stretch was last to begin. */
+  private @Nullable Tap awaited;
+
   /** The feeds have all through this epoch. The stretch after it ends with {@link #lookedUp}. */
   private long delivered;
 
@@ -71,17 +85,17 @@ final class MemberStream {
       DurableContext context,
       ObligationTable table,
       StoredQuestions questions,
-      Lasting.Share share,
-      RecentKeys recentKeys,
-      ShareLoad load,
+      Shared shared,
       int member,
       long through) {
     this.context = context;
     this.table = table;
     this.questions = questions;
-    this.share = share;
-    this.recentKeys = recentKeys;
-    this.load = load;
+    share = shared.share();
+    recentKeys = shared.recentKeys();
+    load = shared.load();
+    filter = shared.filter();
+    rollout = shared.rollout();
     this.member = member;
     lookedUp = through;
     delivered = through;
@@ -92,6 +106,22 @@ final class MemberStream {
     return lookedUp;
   }
 
+  /** Whether it has asked for any. */
+  boolean isFedKeys() {
+    return !taps.isEmpty();
+  }
+
+  /** The last epoch of which it has had any answer. */
+  long fedThrough() {
+    return taps.values().stream().mapToLong(Tap::fedThrough).reduce(lookedUp, Math::max);
+  }
+
+  /** Has them asked for again, from its next stretch on. */
+  void forgetFedKeys() {
+    taps.values().forEach(Tap::cancel);
+    taps.clear();
+  }
+
   /** By their accounts. One may be added only while this {@link #isBetweenStretches}. */
   Map<Integer, Feed> feeds() {
     return feeds;
@@ -99,6 +129,15 @@ final class MemberStream {
 
   boolean isBetweenStretches() {
     return delivered == lookedUp;
+  }
+
+  /** Whether nothing can be done for it until its member answers. */
+  boolean awaitsItsMember(int subjects) {
+    return awaited != null
+        && awaited.isWaiting()
+        && isBetweenStretches()
+        && taps.size() == subjects
+        && !feeds.isEmpty();
   }
 
   boolean hasRowsLeft() {
@@ -127,15 +166,17 @@ final class MemberStream {
   }
 
   private int beginStretch(Map<QueryName, Query> subjects, long limit) {
-    if (subjects.isEmpty() || lookedUp >= limit) {
+    if (subjects.isEmpty() || lookedUp >= limit || !rollout.mayAsk(member)) {
       return 0;
     }
     subjects.forEach(
         (name, query) ->
-            taps.computeIfAbsent(name, _ -> new Tap(context.peers(), member, share, query)));
+            taps.computeIfAbsent(
+                name, _ -> new Tap(context.peers(), member, share, query, rollout.number())));
     long last = limit;
     for (Tap tap : taps.values()) {
       Answers next = tap.after(lookedUp);
+      awaited = next == null ? tap : awaited;
       last = Math.min(last, next == null ? lookedUp : next.coverage().through());
     }
     if (last == lookedUp) {
@@ -164,11 +205,18 @@ final class MemberStream {
   }
 
   private void remember(QueryName index, Matches keys) {
-    if (recentKeys.extend(index, member, delivered + 1, lookedUp)) {
+    boolean areAll = rollout.withholdsNothing();
+    if (areAll && !recentKeys.extend(index, member, delivered + 1, lookedUp)) {
+      return;
+    } else if (areAll) {
       gaps.forEach(recentKeys::add);
-      for (int at : inTheStretch(keys)) {
+    }
+    int[] rows = inTheStretch(keys);
+    filter.noteFed(rows.length);
+    for (int at : rows) {
+      load.countKey(keys.epoch(at));
+      if (areAll) {
         recentKeys.add(index, keys.keyHigh(at), keys.keyLow(at), keys.epoch(at));
-        load.countKey(keys.epoch(at));
       }
     }
   }
@@ -180,7 +228,9 @@ final class MemberStream {
   }
 
   private void visit(Query.States state, Matches keys) {
-    for (int at : inTheStretch(keys)) {
+    int[] rows = inTheStretch(keys);
+    filter.noteFed(rows.length);
+    for (int at : rows) {
       long epoch = keys.epoch(at);
       boolean isReset = keys.value(at) >= RESET;
       long value = keys.value(at) - (isReset ? RESET : 0);

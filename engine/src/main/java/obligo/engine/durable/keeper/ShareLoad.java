@@ -45,6 +45,10 @@ public final class ShareLoad {
 
   /** Rows are included in order, so those of a key with a long past hold up all of their share. */
   public void noteBusyKey() {
+    wantAllParts();
+  }
+
+  void wantAllParts() {
     want(Share.MOST_PARTS);
   }
 

@@ -23,11 +23,16 @@ final class Tap implements Peers.Listener {
   private Peers.@Nullable Inquiry inquiry;
   private int keys;
 
-  Tap(Peers peers, int member, Lasting.Share share, Query query) {
+  Tap(Peers peers, int member, Lasting.Share share, Query query, int filter) {
     this.peers = peers;
     this.member = member;
     isOfTheSecondKeeper = share.copy() > 0;
-    feed = new obligo.protocol.Feed(List.of(query), share.part(), share.parts());
+    feed = new obligo.protocol.Feed(List.of(query), share.part(), share.parts()).filteredBy(filter);
+  }
+
+  /** The last epoch of the answers that it has in hand, or -1. */
+  long fedThrough() {
+    return answers.isEmpty() ? -1 : answers.getLast().coverage().through();
   }
 
   Query query() {
@@ -50,6 +55,11 @@ final class Tap implements Peers.Listener {
       inquiry = peers.ask(member, batch, this);
     }
     return answers.peek();
+  }
+
+  /** Whether it has asked, and has no answer in hand. */
+  boolean isWaiting() {
+    return inquiry != null && answers.isEmpty();
   }
 
   void cancel() {

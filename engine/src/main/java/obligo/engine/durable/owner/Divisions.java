@@ -24,13 +24,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Into how many shares an owner divides the keys of each large group, and the numbers of those.
  *
- * <p>Every keeper trades packets with every member and owner, so a group begins with few. When a
- * keeper asks for more, later rows get a new <b>division</b>. Earlier ones stay where they are, so
- * nothing is asked again.
+ * <p>Every keeper trades packets with every member and owner, so a group begins with one share.
+ * When a keeper asks for more, later rows get a new <b>division</b>. Earlier ones stay where they
+ * are, so nothing is asked again.
  */
 final class Divisions {
-  /** A cluster with more hubs than this was placed for a load that needs all keepers. */
-  private static final int FEW_HUBS = 4;
+  private static final int FIRST_PARTS = 1;
 
   private static final InstanceId FIRST = InstanceId.firstOf(0);
 
@@ -60,7 +59,6 @@ final class Divisions {
     }
   }
 
-  private final int firstParts;
   private final Names<Share> shares;
   private final Names<Change> changes;
 
@@ -74,7 +72,6 @@ final class Divisions {
   private final Map<Integer, NavigableMap<InstanceId, Division>> bySource = new HashMap<>();
 
   Divisions(DurableContext context) {
-    firstParts = context.layout().partitions() > FEW_HUBS ? Share.MOST_PARTS : 1;
     shares = new Names<>(context.tables(), Progress.SHARE, Share::write, Share::read);
     changes = new Names<>(context.tables(), Progress.DIVISION, Change::write, Change::read);
     for (int at = 0; at < shares.size(); at++) {
@@ -87,7 +84,7 @@ final class Divisions {
 
   /** The number of the source that is one keeper of a row with this key. */
   int sourceOf(Place place, List<Integer> members, InstanceId row, long keyHigh, int copy) {
-    Division division = at(byPlace.computeIfAbsent(place, _ -> groupOf(members, firstParts)), row);
+    Division division = at(byPlace.computeIfAbsent(place, _ -> groupOf(members, FIRST_PARTS)), row);
     int part = KeyDigest.partition(keyHigh, division.parts);
     int at = part * Share.COPIES + copy;
     if (division.numbers[at] == 0) {
@@ -129,7 +126,8 @@ final class Divisions {
 
   private void apply(Change change) {
     List<Integer> members = change.share().members();
-    groupOf(members, firstParts).put(change.first(), new Division(members, change.share().parts()));
+    groupOf(members, FIRST_PARTS)
+        .put(change.first(), new Division(members, change.share().parts()));
   }
 
   private static Division at(NavigableMap<InstanceId, Division> group, InstanceId row) {
@@ -141,7 +139,7 @@ final class Divisions {
   }
 
   private NavigableMap<InstanceId, Division> groupOf(int source) {
-    return bySource.computeIfAbsent(source, _ -> groupOf(shareOf(source).members(), firstParts));
+    return bySource.computeIfAbsent(source, _ -> groupOf(shareOf(source).members(), FIRST_PARTS));
   }
 
   /** The first share that was ever asked tells how a group was first divided. */

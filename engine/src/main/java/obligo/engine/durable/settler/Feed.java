@@ -115,6 +115,9 @@ public final class Feed {
   /** For each node, rows have been looked up through this epoch, so a new row comes too late. */
   private final long[] lookedUp;
 
+  /** For each node, no row of the account has had a match or a gap since this epoch. */
+  private final long[] silentAfter;
+
   /** As in the {@link Cursor}. */
   private final Map<Integer, InstanceId> leftOut;
 
@@ -148,6 +151,7 @@ public final class Feed {
     end = start.end();
     schedule = new NewsSchedule(source, start.through(), context);
     lookedUp = Arrays.stream(nodes).mapToLong(start.through()::at).toArray();
+    silentAfter = lookedUp.clone();
     this.rollCalls = rollCalls;
     leftOut = new TreeMap<>(start.leftOut());
     awaitTheLeftOut();
@@ -190,7 +194,10 @@ public final class Feed {
 
   /** Takes a match of a new epoch. A row whose search has yet to begin will find it then. */
   public void offer(Found found) {
-    if (found.tag().instance().isBefore(end)) {
+    noteFact(found.node(), found.epoch());
+    if (isCancelled) {
+      return;
+    } else if (found.tag().instance().isBefore(end)) {
       // One row's matches of an epoch stay together, or the owner would take some for repeats.
       if (weight.rows() >= piece && !tags.getLast().equals(found.tag())) {
         send(Cursor.NO_MARK, 0);
@@ -206,7 +213,26 @@ public final class Feed {
     }
   }
 
+  private void noteFact(int node, long epoch) {
+    int at = Arrays.binarySearch(nodes, node);
+    silentAfter[at] = Math.max(silentAfter[at], epoch);
+  }
+
+  /**
+   * Passes over the epochs in which the account's last feed has found nothing. It is an error
+   * unless this one is new, and goes on from a cursor that the store has kept.
+   */
+  public void skipSilence(Feed last) {
+    for (int at = 0; at < nodes.length; at++) {
+      long reached = last.through(nodes[at]);
+      if (last.silentAfter[at] <= lookedUp[at] && lookedUp[at] < reached) {
+        advance(nodes[at], reached, List.of());
+      }
+    }
+  }
+
   private void add(Found found) {
+    noteFact(found.node(), found.epoch());
     InstanceId firstWithout = leftOut.get(found.node());
     if (firstWithout != null && !found.tag().instance().isBefore(firstWithout)) {
       return;
@@ -233,7 +259,16 @@ public final class Feed {
   public void advance(int node, long epoch, List<Gap> newGaps) {
     noteLookedUp(node, epoch);
     schedule.advance(node, epoch);
-    gaps.addAll(newGaps);
+    addGaps(newGaps);
+  }
+
+  private void addGaps(List<Gap> found) {
+    for (Gap gap : found) {
+      noteFact(gap.node(), gap.to());
+      if (!isCancelled) {
+        gaps.add(gap);
+      }
+    }
   }
 
   public void expect(Lasting.Due due) {
@@ -252,7 +287,9 @@ public final class Feed {
   }
 
   public void addBatch(Stored batch) {
-    stored.add(batch);
+    if (!isCancelled) {
+      stored.add(batch);
+    }
   }
 
   /**
@@ -312,7 +349,7 @@ public final class Feed {
           && searches.getFirst().isReachedBy(this::through)) {
         PastSearch search = searches.remove();
         search.forEach(this::add);
-        gaps.addAll(search.gaps());
+        addGaps(search.gaps());
         search.cancel();
         end = search.end();
         send(search.mark(), search.size());
@@ -388,9 +425,12 @@ public final class Feed {
     }
   }
 
+  /** It tells nothing more, but may go on taking epochs for the sake of {@link #skipSilence}. */
   public void cancel() {
     isCancelled = true;
     searches.forEach(PastSearch::cancel);
+    searches.clear();
+    stored.clear();
   }
 
   public boolean hasCredit() {

@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import obligo.engine.durable.rows.Durability;
 import obligo.engine.durable.rows.DurableContext;
 import obligo.engine.durable.rows.Progress;
@@ -61,6 +62,40 @@ public final class ObligationTable {
   /** Takes a row, with the digest of the key that it asks about. */
   public interface KeyVisitor {
     void accept(byte[] key, StoredObligation obligation, long keyHigh, int keyLow);
+  }
+
+  /** Reads the saved rows of both tables, over as many steps as that takes. */
+  public final class KeyScan {
+    private final IntPredicate hasAccount;
+    private Table table = Table.OBLIGATIONS;
+    private byte[] from = Keys.first();
+
+    private KeyScan(IntPredicate hasAccount) {
+      this.hasAccount = hasAccount;
+    }
+
+    /**
+     * Gives the first 64 bits of the keys of some living rows, or their prefixes. Returns how many
+     * rows it has read, which is below the limit only at the end.
+     */
+    public int advance(int limit, LongConsumer taker) {
+      List<Row> rows = tables.scanSaved(table, from, Keys.end(), limit);
+      for (Row row : rows) {
+        StoredObligation obligation = StoredObligation.of(row);
+        if (!isDead(obligation) && hasAccount.test(obligation.owner())) {
+          // A digest is mixed with a name in a way that undoes itself.
+          QueryName subject = subjectOf(questions.query(obligation.question()));
+          taker.accept(StoredObligation.digest(subject, ByteBuffer.wrap(row.key()).getLong()));
+        }
+      }
+      if (rows.size() < limit && table == Table.OBLIGATIONS) {
+        table = Table.STATE_OBLIGATIONS;
+        from = Keys.first();
+        return rows.size() + advance(limit - rows.size(), taker);
+      }
+      from = rows.isEmpty() ? from : Keys.after(rows.getLast().key());
+      return rows.size();
+    }
   }
 
   private final Tables tables;
@@ -304,6 +339,10 @@ public final class ObligationTable {
           ByteBuffer.wrap(StoredObligation.prefix(subject, stored.getLong(), stored.getInt()));
       visitor.accept(row.key(), obligation, key.getLong(), key.getInt());
     }
+  }
+
+  public KeyScan scanKeys(IntPredicate hasAccount) {
+    return new KeyScan(hasAccount);
   }
 
   /** Each epoch earns the sweep a row, so the last rows go too, when no more are added. */

@@ -85,6 +85,14 @@ public final class RecentKeys {
     return true;
   }
 
+  /** Comes before members begin to withhold keys. */
+  public void forgetAll() {
+    spans.clear();
+    generations.clear();
+    gaps.clear();
+    size = 0;
+  }
+
   private boolean forgetIfOld(Generation generation) {
     size -= generation.lastEpoch < firstKept ? generation.size : 0;
     return generation.lastEpoch < firstKept;
