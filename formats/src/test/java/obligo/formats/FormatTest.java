@@ -51,7 +51,8 @@ class FormatTest {
           "monitor-frames.9",
           "replication.4",
           "replication.5",
-          "replication.6");
+          "replication.6",
+          "replication.7");
 
   @Test
   void allThatUsersKeptAtLevelOneIsStillRead() {

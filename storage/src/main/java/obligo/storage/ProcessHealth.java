@@ -24,6 +24,11 @@ public interface ProcessHealth {
     return slowdown();
   }
 
+  /** Whether its machine would still have room if it took over the work of another process. */
+  default boolean hasAmpleRoom() {
+    return false;
+  }
+
   /** Whether its code is compiled, so that it could take over a monitor under load. */
   default boolean isWarm() {
     return true;

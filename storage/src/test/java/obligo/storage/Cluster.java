@@ -54,6 +54,9 @@ final class Cluster<R> implements AutoCloseable {
 
   final Set<Integer> cold = ConcurrentHashMap.newKeySet();
 
+  /** The seats whose machines have room for their own work, but for no more. */
+  final Set<Integer> nearlyFull = ConcurrentHashMap.newKeySet();
+
   /** What the users of the seats' leads say of themselves. */
   final Map<Integer, Duration> timesInStep = new ConcurrentHashMap<>();
 
@@ -153,6 +156,11 @@ final class Cluster<R> implements AutoCloseable {
       @Override
       public int slowdown() {
         return slowdowns.getOrDefault(seat, 1);
+      }
+
+      @Override
+      public boolean hasAmpleRoom() {
+        return slowdown() <= MOST_SLOWDOWN_WITH_ROOM && !nearlyFull.contains(seat);
       }
 
       @Override

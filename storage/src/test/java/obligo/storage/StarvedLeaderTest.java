@@ -24,7 +24,7 @@ class StarvedLeaderTest {
   private static final Duration TIME_TO_HAND_BACK = Duration.ofMillis(2400);
 
   /** Twice the time for which a leader must have been behind. */
-  private static final Duration TIME_TO_GIVE_UP = Duration.ofMillis(4800);
+  private static final Duration TIME_TO_GIVE_UP = Duration.ofMillis(9600);
 
   private Cluster<Journal> cluster;
 
@@ -133,7 +133,20 @@ class StarvedLeaderTest {
   }
 
   @Test
+  void norDoesAStarvedLeaderBurdenMachinesThatAreNearlyFull() throws InterruptedException {
+    cluster.nearlyFull.addAll(cluster.seats());
+    cluster.slowdowns.put(0, 11);
+    cluster.timesInStep.put(0, Duration.ofMillis(1));
+    long term = cluster.termLed(0);
+
+    Thread.sleep(TIME_TO_GIVE_UP);
+
+    assertThat(cluster.termLed(0)).isEqualTo(term);
+  }
+
+  @Test
   void aLeaderWhoseHostHangsHandsOverThoughItHasRoom() {
+    cluster.nearlyFull.addAll(cluster.seats());
     cluster.timesInStep.put(0, Duration.ofHours(1));
 
     await("another seat leads", () -> cluster.termLed(1) + cluster.termLed(2) > 0);

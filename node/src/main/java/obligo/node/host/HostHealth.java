@@ -18,6 +18,11 @@ record HostHealth(Jvm jvm, Links copy) implements ProcessHealth {
   }
 
   @Override
+  public boolean hasAmpleRoom() {
+    return jvm.waits().hasAmpleRoom();
+  }
+
+  @Override
   public boolean isWarm() {
     return jvm.isWarm().getAsBoolean();
   }

@@ -28,6 +28,9 @@ public final class CoreWaits {
 
   private static final double LEAST_IDLE_SHARE = 0.15;
 
+  /** Machines with less filled up when they took leads over: see journal/a-starved-leader.md. */
+  private static final double AMPLE_IDLE_SHARE = 1 / 3.0;
+
   /** Idle cores do nothing for a process whose container has used up its quota. */
   private static final int THROTTLED_SLOWDOWN = 15;
 
@@ -50,10 +53,12 @@ public final class CoreWaits {
   private final Path threads;
   private final IdleCores idleCores;
   private final Deque<Integer> slowdowns = new ArrayDeque<>();
+  private final Deque<Double> idleShares = new ArrayDeque<>();
   private Map<String, Times> byThread = Map.of();
   private volatile int worst = 1;
   private volatile int usual = 1;
   private volatile boolean hasRoom = true;
+  private volatile boolean hasAmpleRoom;
 
   public CoreWaits() {
     this(Path.of("/proc"));
@@ -84,6 +89,11 @@ public final class CoreWaits {
     return hasRoom;
   }
 
+  /** Whether it had room in every recent sample, and in most of them a third of its cores idled. */
+  public boolean hasAmpleRoom() {
+    return hasAmpleRoom;
+  }
+
   /** One thread calls this about once a second. */
   public void sample() {
     Map<String, Times> now = new HashMap<>();
@@ -100,16 +110,23 @@ public final class CoreWaits {
     }
     byThread = now;
     int slowdown = passed.slowdown();
-    if (idleCores.takeShare() >= LEAST_IDLE_SHARE && slowdown < THROTTLED_SLOWDOWN) {
+    double idleShare = idleCores.takeShare();
+    if (idleShare >= LEAST_IDLE_SHARE && slowdown < THROTTLED_SLOWDOWN) {
       slowdown = Math.min(slowdown, MOST_SLOWDOWN_WITH_ROOM);
     }
     slowdowns.addLast(slowdown);
+    idleShares.addLast(idleShare);
     if (slowdowns.size() > SAMPLES_KEPT) {
       slowdowns.removeFirst();
+      idleShares.removeFirst();
     }
     var sorted = slowdowns.stream().sorted().toList();
     hasRoom = slowdown <= MOST_SLOWDOWN_WITH_ROOM;
     worst = sorted.getLast();
     usual = sorted.get(sorted.size() / 2);
+    hasAmpleRoom =
+        worst <= MOST_SLOWDOWN_WITH_ROOM
+            && 2 * idleShares.stream().filter(share -> share >= AMPLE_IDLE_SHARE).count()
+                > SAMPLES_KEPT;
   }
 }

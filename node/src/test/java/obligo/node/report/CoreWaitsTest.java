@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CoreWaitsTest {
   @TempDir Path proc;
@@ -49,10 +51,23 @@ class CoreWaitsTest {
   void idleCoresAreNoRoomIfTheirHostTakesAsMuch() throws IOException {
     var waits = new CoreWaits(proc);
     count("1", 100, 1_200);
-    ofAHundredTicks(16, 39);
+    ticks(45, 16, 39);
     waits.sample();
 
     assertThat(waits.worstSlowdown()).isEqualTo(13);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, 10, false", "40, 5, false", "40, 6, true"})
+  void roomIsAmpleOnceAThirdOfTheCoresHaveIdledForSomeSeconds(
+      int idle, int seconds, boolean isAmple) throws IOException {
+    var waits = new CoreWaits(proc);
+    for (int second = 1; second <= seconds; second++) {
+      ticks((100 - idle) * second, idle * second, 0);
+      waits.sample();
+    }
+
+    assertThat(waits.hasAmpleRoom()).isEqualTo(isAmple);
   }
 
   @Test
@@ -76,16 +91,18 @@ class CoreWaitsTest {
   }
 
   private void idleOfAHundredTicks(int idle) throws IOException {
-    ofAHundredTicks(idle, 0);
+    ticks(100 - idle, idle, 0);
   }
 
   /** The process may use only the second core. The first is always idle. */
-  private void ofAHundredTicks(int idle, int stolen) throws IOException {
-    Files.writeString(proc.resolve("self/status"), "Cpus_allowed:\t00000000,00000002\n");
+  private void ticks(int busy, int idle, int stolen) throws IOException {
+    Files.writeString(
+        Files.createDirectories(proc.resolve("self")).resolve("status"),
+        "Cpus_allowed:\t00000000,00000002\n");
     Files.writeString(
         proc.resolve("stat"),
         "cpu  0 0 0 0\ncpu0 0 0 0 100 0 0 0 0 0 0\ncpu1 %d 0 0 %d 0 0 0 %d 0 0\nctxt 7\n"
-            .formatted(100 - idle - stolen, idle, stolen));
+            .formatted(busy, idle, stolen));
   }
 
   private void count(String thread, long ranMs, long waitedMs) throws IOException {

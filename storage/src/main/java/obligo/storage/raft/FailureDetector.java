@@ -111,7 +111,7 @@ final class FailureDetector {
   }
 
   private Pulse own(long termLed) {
-    return new Pulse(ownSlowdown(), health.isWarm(), termLed);
+    return new Pulse(ownSlowdown(), health.hasAmpleRoom(), health.isWarm(), termLed);
   }
 
   private Pulse note(int seat, ByteReader message) {

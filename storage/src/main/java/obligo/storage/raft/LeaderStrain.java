@@ -9,7 +9,7 @@ import obligo.storage.ProcessHealth;
  * would have the same work. The reasons are in journal/a-starved-leader.md.
  */
 final class LeaderStrain {
-  private static final int BEHIND_IN_ELECTION_TIMEOUTS = 16;
+  private static final int BEHIND_IN_ELECTION_TIMEOUTS = 32;
   private static final int HUNG_IN_ELECTION_TIMEOUTS = 100;
   private static final int FIRST_REST_IN_ELECTION_TIMEOUTS = 100;
   private static final int LONGEST_REST_IN_FIRST_RESTS = 16;
@@ -45,7 +45,7 @@ final class LeaderStrain {
     restEndsNanos = nowNanos;
   }
 
-  /** Returns whether it should give the lead to a seat that has room. */
+  /** Returns whether it should give the lead to a seat that {@link #couldRelieve} it. */
   boolean review(Signs now, long nowNanos) {
     long passed =
         Math.min(nowNanos - reviewedNanos, LONGEST_ROUND_IN_ELECTION_TIMEOUTS * timeoutNanos);
@@ -56,6 +56,14 @@ final class LeaderStrain {
     behindNanos = now.leads() ? Math.clamp(behindNanos + change, 0, enough) : 0;
     isHung = now.inStep().toNanos() > HUNG_IN_ELECTION_TIMEOUTS * timeoutNanos;
     return behindNanos == enough && (isHung || now.slowdown() >= STARVED_SLOWDOWN);
+  }
+
+  /**
+   * Where most machines are nearly full, a lead that moves only fills another, and adds a replay.
+   * But a leader that hangs does no work at all.
+   */
+  boolean couldRelieve(Pulse heir) {
+    return heir.isWarm() && (isHung ? heir.hasRoom() : heir.hasAmpleRoom());
   }
 
   /**

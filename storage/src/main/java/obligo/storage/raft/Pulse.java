@@ -9,18 +9,21 @@ import obligo.storage.ProcessHealth;
  * thread that reads the network, so it waits for no disk and no other request.
  *
  * @param slowdown see {@link ProcessHealth}
+ * @param hasAmpleRoom see {@link ProcessHealth#hasAmpleRoom}
  * @param termLed the term in which it leads, or 0
  */
-record Pulse(int slowdown, boolean isWarm, long termLed) {
+record Pulse(int slowdown, boolean hasAmpleRoom, boolean isWarm, long termLed) {
   /** This bounds the time for which a process that hangs can keep the lead. */
   static final int MOST_SLOWDOWN = 25;
 
   static Pulse read(ByteReader in) {
-    return new Pulse(in.readBelow(MOST_SLOWDOWN + 1), in.readBool(), in.readVarint());
+    return new Pulse(
+        in.readBelow(MOST_SLOWDOWN + 1), in.readBool(), in.readBool(), in.readVarint());
   }
 
   void write(ByteWriter out) {
     out.writeVarint(slowdown);
+    out.writeBool(hasAmpleRoom);
     out.writeBool(isWarm);
     out.writeVarint(termLed);
   }

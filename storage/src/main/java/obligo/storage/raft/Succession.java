@@ -77,7 +77,7 @@ final class Succession {
     boolean isStrained = strain.review(signsOf(member), System.nanoTime());
     if (!fitToLead) {
       boolean _ = handToAnyFit(member);
-    } else if (isStrained && handToAWarmOne(member)) {
+    } else if (isStrained && handToAny(member, strain::couldRelieve)) {
       LOG.warn(
           "{} was far behind, since its process is short of cores or its monitor hangs", peers);
       strain.noteHandedOver(System.nanoTime());

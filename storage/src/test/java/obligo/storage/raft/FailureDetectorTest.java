@@ -13,7 +13,7 @@ import obligo.storage.Settings;
 import org.junit.jupiter.api.Test;
 
 class FailureDetectorTest {
-  private static final byte[] PULSE = {1, 1, 0};
+  private static final byte[] PULSE = {1, 0, 1, 0};
 
   private final FailureDetector detector =
       new Peers(

@@ -53,6 +53,7 @@ class GoldenReplicationTest {
     new Append.Refusal(AppendResult.NOT_LEADER, 6, 150, 140).write(said);
     new Append.Success(Room.NONE).write(said);
     new Standing(5, last, ReplicaStatus.Phase.FOLLOWING, 190, true).write(said);
+    new Pulse(3, false, true, 5).write(said);
     // Both travel as their positions.
     said.writeText(
         Arrays.toString(Peers.Call.values()) + Arrays.toString(ReplicaStatus.Phase.values()));

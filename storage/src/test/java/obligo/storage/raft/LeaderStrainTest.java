@@ -20,12 +20,12 @@ class LeaderStrainTest {
 
   @ParameterizedTest
   @CsvSource({
-    "1, 0, 6, 9",
-    "0, 700, 6, 9",
+    "1, 0, 6, 19",
+    "0, 700, 6, 19",
     "1, 700, 5, -1",
     "0, 500, 25, -1",
     "59000, 0, 1, -1",
-    "61000, 0, 1, 9"
+    "61000, 0, 1, 19"
   })
   void itMustBeBehindForLongAndEitherStarvedOrHung(
       int inStepMs, int uncommittedMs, int slowdown, int second) {
@@ -40,7 +40,7 @@ class LeaderStrainTest {
 
   @Test
   void oneThatSeldomRestsDoesNot() {
-    assertThat(secondInWhichItGivesUp(round -> leading(round % 10, 0, 25))).isBetween(10, 20);
+    assertThat(secondInWhichItGivesUp(round -> leading(round % 10, 0, 25))).isBetween(20, 40);
   }
 
   @Test

@@ -62,7 +62,7 @@ class SuccessionTest {
         new Succession.StandIn(
             Duration.ofSeconds(ledSeconds).toNanos(), ofTheStandIn, isCatchingUp);
 
-    assertThat(succession.isWorthHandingBack(new Pulse(ofSeatZero, true, 0), standIn))
+    assertThat(succession.isWorthHandingBack(new Pulse(ofSeatZero, false, true, 0), standIn))
         .isEqualTo(handsBack);
   }
 
