@@ -100,6 +100,7 @@ No limit or timing was loosened. These were lost or weak:
 | what | now |
 | --- | --- |
 | Eight runs had router threads, which went with the old core. Nothing started the lanes that took their place | four runs have `--lanes`, and fail if no lane starts. One keeps changing the number |
+| No run had a stored instance ask more than eight nodes, so none reached a keeper | with nine nodes, `--loans` adds three rules about all of them, and three runs have that. A heap histogram in one showed a keeper with nine members' streams |
 | With `--mapped`, any `undecided` passed if its window ran past the record's end. That was the last 2 or 3 s of most rules, and 30 s of one | sources record the 400 epochs that would have come next, and it is wrong if those decide it |
 | `roll` did not notice that a process had died before it was asked to stop, and waited for ever for one that did not stop | both fail the run |
 | `--rendezvous ALWAYS`, `history_events=50` and `lag_epochs=4` forced paths that a short run seldom takes | **not replaced**, since the engine has no such settings. No run is known to make a settler read its index from the disk |

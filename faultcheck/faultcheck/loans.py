@@ -6,6 +6,7 @@ from .logic import Atom, Count, Field, Not, Over, Rule
 from .workload import EPOCH_S
 
 TERM = 620  # A rule must read 600 epochs ahead for its instances to be stored.
+MOST_NODES_WITHOUT_KEEPERS = 8  # In a larger group, two members answer stored instances for all.
 DECLARATIONS = """\
 event lent(id: uuid, lender: node)
 event repaid(id: uuid)
@@ -13,13 +14,17 @@ event disputed(id: uuid)
 """
 
 
-def loan_rules():
+def loan_rules(nodes):
     lent, same = Atom("lent", "regions"), ("id", "==", Field("id"))
     repaid = Atom("repaid", Field("lender"), same)
     yield Rule("repaid_in_term", lent, Over("eventually", (0, TERM), repaid))
     yield Rule("repaid_once", lent, Count((0, TERM), repaid, "<=", 1))
     yield Rule("repaid_some_day", lent, Over("eventually", None, repaid))
     yield Rule("never_disputed", lent, Over("always", (0, TERM), Not(Atom("disputed", "settlement", same))))
+    if len(nodes) > MOST_NODES_WITHOUT_KEEPERS:
+        yield Rule("repaid_anywhere", lent, Over("eventually", (0, TERM), Atom("repaid", "all", same)))
+        yield Rule("repaid_once_anywhere", lent, Count((0, TERM), Atom("repaid", "all", same), "<=", 1))
+        yield Rule("never_disputed_anywhere", lent, Over("always", (0, TERM), Not(Atom("disputed", "all", same))))
 
 
 class LoanEvents:

@@ -137,7 +137,7 @@ class Business:
         return [*payment_rules(), *(() if self.age else global_rules()), *(login_rules() if self.logins else ()), *(orders.order_rules() if self.orders else ()),
                 *(orders.count_rules() if self.counts else ()), *(accounts.account_rules() if self.accounts else ()),
                 *(random_rules.lasting_rules(self.nodes, self.rule_seed) if self.random_events else ()),
-                *(loans.loan_rules() if self.loans else ()), *(money.money_rules() if self.money else ()),
+                *(loans.loan_rules(self.nodes) if self.loans else ()), *(money.money_rules() if self.money else ()),
                 *(branches.lasting_rules() if self.grows else ())]
 
     def changing_rules(self, version):

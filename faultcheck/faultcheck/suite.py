@@ -96,6 +96,7 @@ SITES = {
 }
 MONEY = "--nodes 5 --rate 100 --money 40 --lean"
 STORED = "--nodes 5 --rate 100 --loans 30 --lean"
+KEPT = "--nodes 9 --rate 50 --loans 10 --lean"
 POSTED = "--sources http --nodes 5 --rate 400 --lean"
 # The wider language, stored instances, sources, and changes of nodes, machines and certificates.
 FEATURES = {
@@ -103,6 +104,9 @@ FEATURES = {
     "storm-money": f"--scenario storm {MONEY} --halts --seconds 100",
     "disk-stored": f"--scenario disk {STORED} --retention 100",
     "crash-stored": f"--scenario crash {STORED} --change-rules",
+    "jabs-keepers": f"--scenario jabs {KEPT} --seconds 150",
+    "crash-keepers": f"--scenario crash {KEPT}",
+    "upgrade-keepers": f"--scenario upgrade {KEPT}",
     "upgrade": f"--scenario upgrade {STORED} --change-rules",
     "upgrade-local": f"--scenario upgrade {STORED} --journal local",
     "crash-posts": f"--scenario crash {POSTED} --change-rules",
