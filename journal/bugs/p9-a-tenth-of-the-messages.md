@@ -51,3 +51,5 @@ up to 20 ms from the margin that real processes need ([P8](p8-five-epochs.md)). 
 **Cost.** The median delay is 15 to 35 ms longer, since such records now use the time that they are allowed. The longest is about the same. A hub of quiet nodes relays more: on `orders`, up to a fifth more work.
 
 The horizon and the other later fixes have raised the figure for Meridian at 250 to 25.8% of messages and 28.8% of bytes. The rates from which the promise holds were not measured again, and are probably a little higher.
+
+**With uneven saves, `orders` at 1,250 does not keep the promise.** The figures above are of even ones. With the simulator's present default its messages are 15%, and 8.9% at 2,500 ([the last check](../the-last-check-before-0-3-0.md#messages-are-over-a-tenth-at-1250-events-a-second)).
