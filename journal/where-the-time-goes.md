@@ -60,8 +60,8 @@ The cores are the [prototype's shell](the-fixed-cost-of-replication.md#the-floor
 | Some machines had more work: 1.9 to 3.2 cores, by the processes' mean costs. `place` took an event to cost the same everywhere, but a quiet node's cost over three times a busy one's | costs fitted to that run | 2.3 to 2.9 by the same costs. The table's run has it, and measured 2.1 to 2.9 on all but the slow processor |
 | The tail is a few slow machines, while their followers have room | a starved leader hands over | see below |
 | After a searching workload's load, monitors took 75 cores. Four fifths of that was `status`, which drivers poll: it counted each waiting instance for each of 348 members | wide windows are counted only so often | 82% of the monitors' samples became 39%, mostly now for stored instances |
-| the same | a count that took long is told again, for twenty times as long | by design at most 5% |
-| A hub sorted a rule's facts in order to count them, in 9% of its samples | it only counts | gone from the next profile |
+| the same | a count that took long is told again, for twenty times as long, up to 30 s | by design about 5% |
+| A hub sorted a rule's facts in order to count them, in 9% of its samples | it only counts | 0.5% in the next profile |
 
 **Handing over**, in its first form and on other machines, whose hosts took 22 cores: eight leads moved between seconds 10 and 34. The worst delay rose to 16 s meanwhile. From second 36 on the slowest 1% took 0.8 to 2.3 s, where the table's run had up to 6.
 Two runs on different machines prove little. With all machines full, that form moved 49 leads and made matters worse, so it was made stricter.

@@ -5,7 +5,9 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,7 +42,8 @@ public final class Waits {
   private final Map<String, Long> costly = new TreeMap<>();
   private final IntSet withUncounted = new IntOpenHashSet();
   private final Set<String> waitingRules = new HashSet<>();
-  private int wideCounts;
+  private final Set<Object> countedLists = Collections.newSetFromMap(new IdentityHashMap<>());
+  private long wideCounts;
   private boolean isCut;
   private long begun;
   private String currentRule = "";
@@ -79,21 +82,24 @@ public final class Waits {
     }
     Coverage.Late[] late = batch.lateAt(row);
     for (int i = 0; i < late.length && late[i].through() < to; i++) {
-      if (i >= FEW_NODES && !mayCountWide(1)) {
-        return;
+      if (i == FEW_NODES && !mayCountWide(late, late.length)) {
+        break;
       }
       addOnce(late[i].node(), late[i].through());
     }
     int[] place = batch.obligations().nodesOf(row);
-    if (batch.through() < to && (place.length <= FEW_NODES || mayCountWide(place.length))) {
+    if (batch.through() < to && (place.length <= FEW_NODES || mayCountWide(place, place.length))) {
       for (int node : place) {
         addOnce(node, batch.through());
       }
     }
   }
 
-  private boolean mayCountWide(int nodes) {
-    if (wideCounts >= MOST_WIDE_COUNTS) {
+  /**
+   * The first window of each list of nodes is always counted, so that none seems not to be late.
+   */
+  private boolean mayCountWide(Object list, int nodes) {
+    if (!countedLists.add(list) && wideCounts >= MOST_WIDE_COUNTS) {
       isCut = true;
       waitingRules.add(currentRule);
       return false;

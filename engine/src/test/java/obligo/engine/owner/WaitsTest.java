@@ -39,10 +39,15 @@ class WaitsTest {
   @Test
   void manyInstancesThatWaitForAWholeGroupAreCountedInPartAndSaySo() {
     count("paid", MANY, Coverage.of(3));
-    count("shipped", 1, Coverage.of(3));
     assertThat(waits.all()).hasSize(MEMBERS).allMatch(Waits.Wait::isAtLeast);
     assertThat(counts()).isLessThan(MANY);
-    assertThat(waits.has("shipped")).isTrue();
+  }
+
+  @Test
+  void whatALaterBatchWaitsForIsStillNamed() {
+    count("paid", MANY, Coverage.of(3));
+    count("shipped", 2, Coverage.of(3));
+    assertThat(waits.all()).allMatch(wait -> wait.instances().containsKey("shipped"));
   }
 
   @Test

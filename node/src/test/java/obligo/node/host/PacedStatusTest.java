@@ -83,6 +83,24 @@ class PacedStatusTest {
     assertThat(waiting(paced.of(monitor))).isEqualTo(3);
   }
 
+  @Test
+  void aCountThatSpannedAPauseIsToldForHalfAMinute() {
+    monitor.countMs = 60_000;
+    paced.of(monitor);
+    monitor.open = 1001;
+    nowMs += 30_000;
+    assertThat(waiting(paced.of(monitor))).isEqualTo(1001);
+  }
+
+  @Test
+  void theNextMonitorIsCountedAnew() {
+    monitor.countMs = 500;
+    paced.of(monitor);
+    var next = new Behind();
+    next.open = 1001;
+    assertThat(waiting(paced.of(next))).isEqualTo(1001);
+  }
+
   private static long waiting(MonitorStatus status) {
     return status.waits().getFirst().instances().getOrDefault("paid", 0L);
   }
