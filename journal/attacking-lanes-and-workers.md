@@ -42,7 +42,7 @@ A word is renewed when it is a second old, so it outlasts a failover of only 3 s
 | `Schemas.LATELY_MS` at 6 s | The same seed then kept every promise, on cores over 90% busy. No post was refused for the control log, and the worst delay in that pause fell from 6.2 s to 3.4 s. It was not kept at first, for the reason below |
 | hold the post back in place of refusing it | not tried, since a source cannot see a post that hangs |
 
-The word's age also bounded [how long a new rule could lose its first triggers](bugs/a-rule-started-where-its-triggers-were-passed-over.md#records-that-came-just-after-the-commit). A longer word would have widened that. Now that it is closed, a word lasts 6 s.
+The word's age also bounded [how long a new rule could lose its first triggers](bugs/a-rule-started-where-its-triggers-were-passed-over.md#records-that-came-just-after-the-commit). A longer word would have widened that. Now that it is closed, a word lasts 6 s. One run of the same seed, on four cores that were 76% to 100% busy, then kept every promise for 113,289 instances. The worst delay in that pause was 3.3 s.
 
 ## The fault check's own changes
 

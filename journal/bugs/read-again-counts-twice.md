@@ -53,3 +53,21 @@ Turning the mark round, to say "known to be no repeat", would have been less cod
 **Cost.** A count or sum that depends on a late event from before the upgrade can be `undecided`, though nothing was lost.
 
 **Limit.** By `"arrival"`, an earlier release could save a repeat as on time, as told above. Nothing that it saved tells that from a second event, so it counts as one.
+
+### Why no later release can count it rightly
+
+Take a source by `"arrival"` with named writers and no `id`, and `count[0,1d](capture(id == x.id) at b) <= 1` at another node. A capture is saved in epoch 30, and the owner hears of it. Then the journal is lost with its site, and the earlier release saves an equal capture in epoch 74.
+
+- In one run the writer had no answer, and this is the same post. The rule is not broken.
+- In the other it had an answer, and this is a second capture. The rule is broken.
+
+The first post's key was only in the lost journal, and the owner holds a match and no key. The batch of epoch 74 has no time but its epoch. So both runs leave the same data, up to a digest that there is nothing to compare with, and whatever a later release decides is false in one of them.
+
+That leaves `undecided`. The control log does know where such a journal ended, so the doubt could be found. But it could not be kept small, by reading:
+
+| way | trouble |
+| --- | --- |
+| Mark the events of the minute after the loss | Their epochs are sealed, and may be trimmed. Every list of late events, in journals, stores and hubs, takes only what was saved after its last entry, and the restart for the upgrade or any failover has added later ones |
+| Add one marked span with no fields, from the loss to the upgrade | It fits those lists. But it stands for any event at any time between, so every verdict that depends on the node's events in that time would be `undecided`, under every rule |
+
+Neither is built. A verdict that the earlier release has already given could not be taken back in any case.
