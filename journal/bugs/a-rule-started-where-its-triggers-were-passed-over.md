@@ -40,6 +40,15 @@ Working this out showed two more ways in which the report fell short. Both need 
 
 **Tests.** `FirstTriggersTest`, with a leader that stops between the promise and the commit, and four in `LiveSourceTest`.
 
+**On real processes.** The fix's author ran three sources at about 1,500 records a second in all, on four shared cores. Each round applied such a change, began to post its event 0 to 0.7 s later, and in most rounds paused a source's leader or one of the log's processes for 1 to 5 s. The script is not in the project.
+
+| build | changes tried | made | those that lost records | records in the rules' time | passed over |
+| --- | --- | --- | --- | --- | --- |
+| before, one run | 11 | 7 | 7 | 1,446 | 113 |
+| after, two runs | 61 | 21 | 0 | 4,803 | 0 |
+
+Each of those 4,803 had a verdict, by their counts. In the second run the event came within 0.16 s, as in the run before the fix, and only 3 of 39 changes were made. The others were refused, since a record had been passed over first or a pause got in the way.
+
 **Cost.** While such a change is made, posts with a record to pass over wait at the sources that it needs, and get status 503 after about 3 s. A word may now [last 6 s](../attacking-lanes-and-workers.md#a-paused-leader-of-the-control-log-held-sources-up-twice), so an `apply` that declares an event answers after 6 s, and no longer 4 s.
 
 ## restore-rules, since fixed

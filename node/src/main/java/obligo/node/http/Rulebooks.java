@@ -21,6 +21,7 @@ import obligo.language.Difference;
 import obligo.language.RuleSetJson;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
+import obligo.model.Deferred;
 import obligo.model.EpochOffset;
 import obligo.model.Epochs;
 import obligo.model.Topology;
@@ -243,17 +244,19 @@ final class Rulebooks {
             ofSources,
             difference);
     refuseLateAbandonment(rulebook, difference.abandoned(), token);
-    LongSupplier earliest = () -> earliestStart(token);
-    var events = new AddedEvents(host.cluster(), earliest, () -> status.glance(token));
+    // Each look at the cluster can take seconds while a process is silent.
+    var glance = new Deferred<>(() -> status.glance(token));
+    LongSupplier earliest = new Deferred<>(() -> earliestStart(glance.get()))::get;
+    var events = new AddedEvents(host.cluster(), earliest, glance::get);
     if (base.number() == rulebook.version()) {
       refuseAbandonmentAfterALeap(difference.abandoned(), token);
       refuseClosedNodes(base.ruleSet().topology(), amendment.next().topology(), token);
       events.requireSavedSinceRead(base.ruleSet(), amendment);
-      new MappedEvents(host.cluster(), sources, earliest, () -> status.glance(token))
+      new MappedEvents(host.cluster(), sources, earliest, glance::get)
           .requireSavedSinceRead(amendment.with(details));
       if (!difference.states().isEmpty() && !sources.sources().isEmpty()) {
         events.requireSavedForStates(base.ruleSet(), amendment);
-        new AddedStates(sources, () -> status.glance(token))
+        new AddedStates(sources, glance::get)
             .requireThatNoneIsMisread(difference.states().getFirst());
       }
       var fields =
@@ -378,14 +381,14 @@ final class Rulebooks {
         .state();
   }
 
-  private long earliestStart(String token) {
+  private long earliestStart(ClusterStatus glance) {
     ControlState state = controlState();
     long granted =
         IntStream.range(0, host.cluster().layout().partitions())
             .mapToLong(partition -> state.grantOf(partition).limit())
             .reduce(0, Math::max);
     EpochOffset offset = host.cluster().offset();
-    return LateStart.earliest(offset.external(granted), offset.firstEpoch(), status.glance(token));
+    return LateStart.earliest(offset.external(granted), offset.firstEpoch(), glance);
   }
 
   /** A dry run comes before new nodes have their processes, so it supposes some. */
