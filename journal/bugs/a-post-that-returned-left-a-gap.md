@@ -19,7 +19,7 @@ The journals show which doubts were saved. They do not show which request made e
 The first is the price of a gap for a post that is cut short and then dropped. But the writer had no answer, and the promises already assume that it sends again. A few epochs of gap cost more than their length, since a state is unknown after them: `primary` was for nine seconds.
 
 Without an `Idempotency-Key`, nothing tells that post from another. In one run the headers arrive, the connection ends, and the post is sent again. In the other it is dropped, and the next post is as long. So to spare the first run its gap would give the second a false verdict, and the gap stays.
-A post with a key could be spared, and is not. One that a process passes on [now is](#a-post-that-is-passed-on-fixed).
+To spare a post with a key [was tried, and not kept](#a-post-with-a-key-not-kept). One that a process passes on [now is](#a-post-that-is-passed-on-fixed).
 
 **The second is fixed.** A leader takes a refused post for saved if it has read all of it, and knows its key or the id of each of up to 4,096 records. Marks alone would not do, since a new record may lie between old ones, or in a part that was not read. `DroppedPostsTest` has these cases.
 
@@ -38,3 +38,17 @@ A model that wrote none of this asked which faults of `PostsUnderFaultsTest` cou
 | the first 2 KiB of the body in a header | Kept. The leader goes on as if those had arrived. It adds up to 2.7 KB to each post that is passed on |
 
 `RefusedPostsTest` has the case. A post whose first event ends after those bytes, one that a leader refuses with an unread part and has saved before, and a writer's own request that ends before its first record, still leave the gap.
+
+## A post with a key: not kept
+
+A post that was cut short before its first good record got a doubt with the mark of its writer and its `Idempotency-Key`. A saved post with the same key withdrew it. A leader also remembered its last 4,096 keys, since the news of an old attempt often comes after the new one. If it saw a key come twice with new events, it trusted none for the rest of its term.
+
+That passed its own tests. The argument was that a false verdict needs a writer that drops a failed post, which the promises assume away. But such a post is a gap today, and one key for all posts is harmless today, since the body counts too.
+A model that did not write it then got a false `broken` on real processes, in both of two failovers. Its writer sent one fixed key to a source with an `id`, and dropped a post that was cut short. The successor had seen no key twice, so the next post withdrew the doubt. The change was left out whole.
+
+| option | outcome |
+| --- | --- |
+| Save that a key was reused | Not built. The first post with a fixed key still looks unique |
+| Trust keys only at a source with no `id`, where the manual demands unique ones | Not built. It would still turn a gap into a false verdict for a writer whose mistake costs nothing today |
+| The key and the body's length | Not built. Among thousands of posts some have any length |
+| A `Content-Digest` header, checked against the post that returns | Not built. It needs no trust, and so is the sound way. But writers would have to add it |
