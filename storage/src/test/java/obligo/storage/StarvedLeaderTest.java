@@ -122,6 +122,27 @@ class StarvedLeaderTest {
   }
 
   @Test
+  void whileItRestsItStillRelievesALeaderThatMustStop() {
+    cluster.kill(2);
+    cluster.slowdowns.put(0, 11);
+    cluster.timesInStep.put(0, Duration.ofMillis(1));
+    await("seat 1 leads", () -> cluster.termLed(1) > 0);
+    cluster.timesInStep.clear();
+    long restingNanos = System.nanoTime();
+
+    await(
+        "it has handed over",
+        () -> {
+          retire(1);
+          return cluster.termLed(0) > 0;
+        });
+
+    // Its rest lasts for 15 s.
+    assertThat(Duration.ofNanos(System.nanoTime() - restingNanos))
+        .isLessThan(Duration.ofSeconds(10));
+  }
+
+  @Test
   void anOverloadOfAllMachinesChangesNoLeader() throws InterruptedException {
     cluster.slowdowns.putAll(Map.of(0, 25, 1, 4, 2, 4));
     cluster.timesInStep.put(0, Duration.ofHours(1));

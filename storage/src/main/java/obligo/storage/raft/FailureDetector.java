@@ -28,6 +28,7 @@ final class FailureDetector {
   private final Duration timeout;
   private final Map<Integer, Integer> slowdowns = new ConcurrentHashMap<>();
   private final Map<Integer, Long> heardNanos = new ConcurrentHashMap<>();
+  private volatile boolean isResting;
   private int toldSlowdown = 1;
   private long toldNanos = System.nanoTime();
 
@@ -49,6 +50,11 @@ final class FailureDetector {
 
   int ownSlowdown() {
     return Math.min(health.slowdown(), Pulse.MOST_SLOWDOWN);
+  }
+
+  /** See {@link LeaderStrain#isResting}. */
+  void setResting(boolean rests) {
+    isResting = rests;
   }
 
   int ownUsualSlowdown() {
@@ -111,7 +117,7 @@ final class FailureDetector {
   }
 
   private Pulse own(long termLed) {
-    return new Pulse(ownSlowdown(), health.hasAmpleRoom(), health.isWarm(), termLed);
+    return new Pulse(ownSlowdown(), health.hasAmpleRoom(), health.isWarm() && !isResting, termLed);
   }
 
   private Pulse note(int seat, ByteReader message) {

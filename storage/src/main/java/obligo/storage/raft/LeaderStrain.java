@@ -36,7 +36,7 @@ final class LeaderStrain {
   private long reviewedNanos;
   private long behindNanos;
   private long restNanos;
-  private volatile long restEndsNanos;
+  private long restEndsNanos;
   private volatile boolean isHung;
 
   LeaderStrain(Duration electionTimeout, long nowNanos) {
@@ -63,7 +63,7 @@ final class LeaderStrain {
    * But a leader that hangs does no work at all.
    */
   boolean couldRelieve(Pulse heir) {
-    return heir.isWarm() && (isHung ? heir.hasRoom() : heir.hasAmpleRoom());
+    return heir.isReady() && (isHung ? heir.hasRoom() : heir.hasAmpleRoom());
   }
 
   /**
@@ -79,8 +79,13 @@ final class LeaderStrain {
     behindNanos = 0;
   }
 
-  /** Whether a lead may be handed to it. It can always be elected. Any thread may call this. */
-  boolean mayInherit(long nowNanos) {
-    return !isHung && nowNanos - restEndsNanos >= 0;
+  /** Meanwhile it can still be elected, and relieve a leader that is unfit or about to stop. */
+  boolean isResting(long nowNanos) {
+    return nowNanos - restEndsNanos < 0;
+  }
+
+  /** Any thread may call this. */
+  boolean isHung() {
+    return isHung;
   }
 }

@@ -10,9 +10,11 @@ import obligo.storage.ProcessHealth;
  *
  * @param slowdown see {@link ProcessHealth}
  * @param hasAmpleRoom see {@link ProcessHealth#hasAmpleRoom}
+ * @param isReady whether it is warm, and does not {@linkplain LeaderStrain#isResting rest}. If not,
+ *     it is handed only a lead that must go
  * @param termLed the term in which it leads, or 0
  */
-record Pulse(int slowdown, boolean hasAmpleRoom, boolean isWarm, long termLed) {
+record Pulse(int slowdown, boolean hasAmpleRoom, boolean isReady, long termLed) {
   /** This bounds the time for which a process that hangs can keep the lead. */
   static final int MOST_SLOWDOWN = 25;
 
@@ -24,7 +26,7 @@ record Pulse(int slowdown, boolean hasAmpleRoom, boolean isWarm, long termLed) {
   void write(ByteWriter out) {
     out.writeVarint(slowdown);
     out.writeBool(hasAmpleRoom);
-    out.writeBool(isWarm);
+    out.writeBool(isReady);
     out.writeVarint(termLed);
   }
 

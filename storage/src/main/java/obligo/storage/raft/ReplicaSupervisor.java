@@ -108,7 +108,7 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
 
   /** Whether another seat may hand it the lead. */
   boolean isFitToInherit() {
-    return isFitToLead() && succession.mayInherit();
+    return isFitToLead() && !succession.isHostHung();
   }
 
   void setLeaving(boolean leaving) {

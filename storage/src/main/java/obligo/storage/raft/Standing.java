@@ -12,7 +12,7 @@ import org.apache.ratis.server.protocol.TermIndex;
  *
  * @param last its last entry
  * @param fitToLead whether its disk is not slow, has more free than the reserve, and no snapshot
- *     that is known to be damaged, and it has not lately given up a lead that it was too slow for
+ *     that is known to be damaged, and its host does not hang
  */
 public record Standing(long term, TermIndex last, Phase phase, long applied, boolean fitToLead) {
   static final Standing NOTHING = floor(0, TermIndex.INITIAL_VALUE);

@@ -90,6 +90,7 @@ final class Succession {
               steadyNanos,
               heir -> hasItsTurn(isWorthHandingBack(heir, self), System.nanoTime()));
     }
+    peers.detector().setResting(strain.isResting(System.nanoTime()));
   }
 
   /**
@@ -113,9 +114,8 @@ final class Succession {
         peers.detector().ownUsualSlowdown());
   }
 
-  /** See {@link LeaderStrain#mayInherit}. */
-  boolean mayInherit() {
-    return strain.mayInherit(System.nanoTime());
+  boolean isHostHung() {
+    return strain.isHung();
   }
 
   /** Returns whether a handover has begun. A seat that is warm and has room comes first. */
@@ -124,7 +124,7 @@ final class Succession {
   }
 
   boolean handToAWarmOne(Member member) {
-    return handToAny(member, heir -> heir.isWarm() && heir.hasRoom());
+    return handToAny(member, heir -> heir.isReady() && heir.hasRoom());
   }
 
   private boolean handToAny(Member member, Predicate<Pulse> willDo) {
@@ -140,7 +140,7 @@ final class Succession {
         self.isCatchingUp()
             ? FAR_LESS * heir.slowdown() <= self.slowdown()
             : heir.slowdown() <= ALIKE * self.slowdown();
-    return heir.isWarm()
+    return heir.isReady()
         && (heir.hasRoom() || (self.ledNanos() > catchingUpNanos && wouldDoAsWell));
   }
 

@@ -60,18 +60,18 @@ class LeaderStrainTest {
   }
 
   @Test
-  void aHostThatStillHangsIsHandedNoLead() {
+  void aHostHangsOnAfterItsLeadHasGone() {
     assertThat(strain.review(new Signs(false, Duration.ofHours(1), Duration.ZERO, 1), 0)).isFalse();
-    assertThat(strain.mayInherit(0)).isFalse();
+    assertThat(strain.isHung()).isTrue();
 
     boolean _ = strain.review(new Signs(false, Duration.ZERO, Duration.ZERO, 1), 0);
-    assertThat(strain.mayInherit(0)).isTrue();
+    assertThat(strain.isHung()).isFalse();
   }
 
   private int minutesOfRest() {
     strain.noteHandedOver(nowNanos);
     int minutes = 0;
-    for (; !strain.mayInherit(nowNanos); minutes++) {
+    for (; strain.isResting(nowNanos); minutes++) {
       nowNanos += Duration.ofMinutes(1).toNanos();
     }
     return minutes;
