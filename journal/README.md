@@ -121,6 +121,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Old, empty and damaged disks](gate-and-damaged-disks.md)
 - [Where the time of a takeover went](taking-over.md)
 - [Leaders under overload](leaders-under-overload.md)
+- [A starved leader](a-starved-leader.md)
 - [Pipelining a ledger's backlog](pipelining-a-backlog.md)
 - [Cursors that name their history](cursors-that-name-their-history.md)
 - [Format versions, and records that cannot be read](format-versions.md)

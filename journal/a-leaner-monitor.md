@@ -96,4 +96,33 @@ The two commits ran in turn, three times each, with their defaults. All 15,902,9
 | monitoring bytes an event | 6.4, 7.9, 7.8 | 10.5, 11.8, 12.5 |
 | total share | 138%, 144%, 142% | 61%, 63%, 67% |
 
-The host was busy during the release's first run. Both fill the machine, so the cores show what they could get, and not what they need. The monitoring bytes are half as many again. We have not found out how much of that is work that the release had put off.
+The host was busy during the release's first run. Both fill the machine, so the cores show what they could get, and not what they need. The monitoring bytes are half as many again.
+
+### Where the bytes are
+
+**The release had put work off, and the rest is the known price of the new core and of uneven saves.** The simulator ran the same workload for 120 epochs, once for each figure. `2ac8620d` runs the old core by default, and has only even saves.
+
+| bytes an event | `2ac8620d` | `127eb18c` |
+| --- | --- | --- |
+| on time, with even saves | 10.1 | 11.2 |
+| on time, with uneven saves | | 12.2 |
+| overloaded, at about a third of the busiest node's need | 7.5 | 9.4 |
+
+Overloaded, the release asked 1.5 million obligations in the measured seconds, against 3.0 million. So its 7.8 above is less than it needs when on time, and 11.8 is what the new core needs. Overload made neither send more.
+Uneven saves add 5,000 packets a second, mostly with hubs, whose slow nodes start further rounds. The tenth that is left is [the new core's](bytes-of-the-new-core.md#where-it-stands): it asks twice as many obligations, and has two thirds more messages between nodes when saves are uneven.
+
+A throw-away patch counted each frame, with even saves:
+
+| kind | on time | overloaded |
+| --- | --- | --- |
+| obligations between nodes | 5.49 | 4.08 |
+| obligations to and from hubs | 0.84 | 0.95 |
+| answers | 0.83 | 0.60 |
+| cancellations, silence, watermarks and notices | 0.09 | 0.10 |
+| checks of witnesses, and keys that are spelt apart | 0.23 | 0.19 |
+| records for the log | 1.54 | 1.34 |
+| the streams' headers | 0.45 | 0.40 |
+| IP, UDP and DTLS, by subtraction | 1.7 | 1.7 |
+| of all that, asked again after false matches | 0.01 | 0.01 |
+
+We found no waste. **Nor did lanes show in the hubs' time:** this workload starts none, their upkeep had 1 of 91 samples of the hubs' steps, and the busiest hub took 0.25 cores against the release's 0.31, on shared cores. The commits before and after lanes were not timed.
