@@ -200,6 +200,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Moving late matches to their own epochs](moving-late-matches.md)
 - [Attacking late triggers, the control log and the console's counts](attacking-late-triggers-and-the-control-log.md)
 - [Attacking relays, resumed sessions, repeats and `accept-loss`](attacking-relays-sessions-and-repeats.md)
+- [Attacking filtered feeds](attacking-filtered-feeds.md)
 
 ## Runs and results
 
