@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -185,6 +187,25 @@ class StarvedLeaderTest {
 
     assertThat(cluster.leader()).isEqualTo(2);
     assertHolds(cluster, 2, 0, 2);
+  }
+
+  /** It loses the lead while it waits for the answer of a warm heir. */
+  @Test
+  void aProcessThatIsAboutToStopTakesNoLeadBackThatItHasLostMeanwhile()
+      throws InterruptedException {
+    cluster.busy.addAll(List.of(1, 2));
+    var retiring = CompletableFuture.runAsync(() -> retire(0));
+    var stall = cluster.stall(0, /* hasPulse= */ false);
+    await("it is replaced", () -> cluster.termLed(0) == 0 && cluster.leader() != 0);
+    retiring.join();
+    cluster.busy.clear();
+    stall.complete(null);
+
+    feed(cluster, 2, 4);
+    await("seat 0 has caught up", () -> cluster.at(0).status().serving());
+    Thread.sleep(TIME_TO_HAND_BACK);
+
+    assertThat(cluster.leader()).isNotZero();
   }
 
   private void retire(int seat) {
