@@ -62,6 +62,33 @@ class ChangedSourcesTest {
     }
   }
 
+  /** It would note a history that no other process has, and they would take that for a restore. */
+  @Test
+  void aChangedSourceWaitsUntilItsProcessHasSeenTheControlLog() throws IOException {
+    try (var cluster = LocalServers.withSources(folder, SOURCE).startAll()) {
+      assertThat(apply(cluster, 1, LocalServers.RULES, RESTATING).statusCode()).isEqualTo(200);
+      Await.until("a saves", () -> ask(cluster, "at", 1).statusCode() == 200);
+      Path data = Path.of(cluster.deployment().process("a").data());
+      Await.until("a keeps a copy", () -> Files.exists(data.resolve(AppliedRules.FILE)));
+      cluster.stopAtOnce(LOG);
+      cluster.stop("a");
+      Files.delete(data.resolve("control-position"));
+      start(cluster);
+
+      Await.until(
+          "a says why it waits",
+          () -> {
+            HttpResponse<String> answer = ask(cluster, "at", 2);
+            assertThat(answer.statusCode()).isEqualTo(503);
+            return answer.body().contains("has yet to hear how");
+          });
+      assertThat(ask(cluster, "ts", 2).statusCode()).isEqualTo(503);
+
+      LOG.forEach(cluster::start);
+      Await.until("a has heard", () -> ask(cluster, "at", 2).body().contains("\"saved\":1"));
+    }
+  }
+
   @Test
   void aRuleMayNotLookBackToBeforeItsEventWasMapped() throws IOException {
     String mapped = SOURCE.replace("'/ts'", "'/ts', 'events': [{'type': 'ask'}%s]");

@@ -74,7 +74,7 @@ final class SourceTerm {
       return List.of();
     }
 
-    /** Whether the journal's settings are later than those, and may not have been undone. */
+    /** Whether those may be outdated: say, the journal's are later and may not have been undone. */
     default boolean mustWaitFor(SourceSettings.Note noted) {
       return false;
     }

@@ -36,9 +36,7 @@ record SourceTerms(
   public Optional<SourceTerm> get() {
     origins().askAhead();
     OptionalLong unjudged = time.isKnown() ? replica.firstUnjudgedEpoch() : OptionalLong.empty();
-    // A term notes in the journal to which history its settings belong.
-    boolean canNoteItsSettings = own.version() == 1 || knowsItsHistory();
-    if (unjudged.isEmpty() || !canNoteItsSettings || !reachesItsFirstEpoch()) {
+    if (unjudged.isEmpty() || !reachesItsFirstEpoch()) {
       return Optional.empty();
     }
     boolean readsAgain = own.source().isOfATopic() && unjudged.getAsLong() > firstEpoch();
@@ -70,7 +68,8 @@ record SourceTerms(
       gaps.add(new Batch(epoch, 0, List.of(), Batch.End.GAP, through, false, false));
     }
     return gaps.isEmpty()
-        || (replica.leading()
+        || (knowsItsHistory()
+            && replica.leading()
             && replica.append(gaps, replica.cluster.vocabulary().schema()).join()
                 instanceof Outcome.Saved(Position next)
             && next.epoch() >= firstEpoch());
@@ -157,9 +156,14 @@ record SourceTerms(
       return own.widenedBy().values();
     }
 
-    /** Its own partition may lag, so only another history shows that a version is undone. */
     @Override
     public boolean mustWaitFor(SourceSettings.Note noted) {
+      // A term notes in the journal to which history its changed settings belong.
+      return (own.version() > 1 && !knowsItsHistory()) || mayBeBehind(noted);
+    }
+
+    /** Its own partition may lag, so only another history shows that a version is undone. */
+    private boolean mayBeBehind(SourceSettings.Note noted) {
       return noted.version() > own.version()
           && (noted.history() == history()
               || !knowsItsHistory()
