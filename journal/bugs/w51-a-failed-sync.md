@@ -38,3 +38,17 @@ One run of this bug's reproduction, on full cores, stalled for 439 s and kept no
 
 Reading Ratis showed how. A leader whose write fails closes its log. Our replica then closes Ratis, which waits for its applying thread to reach the last commit. If that thread was starved, and reads the closed log only now, it spins for ever.
 `JournalTest.andIfACommittedEntryWasThenYetToBeApplied` forces that order, and hung. `RatisUpdater` now tells the thread to read no more. That this was the stall is an inference.
+
+## A process that ended
+
+The stall came again in one of four runs at `3c4082ca`, on full cores: 453 s, and this time with logs. The first replica's *process* had ended, 20 ms after its failed sync, and the script starts none again.
+Ratis had closed its log while its leader's thread was about to commit. That thread read the log, and died of an `IllegalStateException`, and any thread's death ends a process. The second replica then waited at its barrier for the first, as it must.
+Nothing was lost, but one failed sync took down all the replicas of a process. The first stall may have had either cause.
+
+| option | why or why not |
+| --- | --- |
+| leave it to whatever starts processes again | `up` does not, and the process's other replicas fail over for nothing |
+| replace the member whenever a thread of Ratis dies | our own code runs on those threads too, and may have been in the middle of a change to its host |
+| let such a thread die if its member has failed or its log is closed | chosen: `RatisThreads`. The member is about to be replaced anyway. An `Error` still ends the process |
+
+`JournalTest.aThreadOfRatisThatFailsEndsTheProcessUnlessItsLogWasClosed` failed before. It starts such a thread itself, and does not force the race in Ratis's own.

@@ -354,6 +354,19 @@ class JournalTest {
         });
   }
 
+  @Test
+  void aThreadOfRatisThatFailsEndsTheProcessUnlessItsLogWasClosed() throws Exception {
+    try (var cluster = Journals.cluster(root, 1).startAll()) {
+      feed(cluster, 0, 2);
+
+      assertThat(RatisClose.failingThreadEndsTheProcess(cluster.at(0), false)).isTrue();
+      assertThat(RatisClose.failingThreadEndsTheProcess(cluster.at(0), true)).isFalse();
+
+      feed(cluster, 2, 4);
+      assertHolds(cluster, 0, 0, 4);
+    }
+  }
+
   /** The election timeout is 150 ms here. */
   @Test
   void aLeaderIsElectedThoughAVoteTakesLongerToSaveThanTheElectionTimeout() throws Exception {

@@ -94,6 +94,7 @@ public final class Member implements AutoCloseable {
             .setServerId(Peers.id(peers.seat()))
             .setGroup(peers.raftGroup())
             .setStateMachine(applier)
+            .setThreadGroup(new RatisThreads(this, peers))
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setProperties(RatisProperties.of(settings, disk.ratisRoot(), peers.alone()))
             .setParameters(new RatisTransport(this, peers).asParameters())
@@ -394,6 +395,11 @@ public final class Member implements AutoCloseable {
 
   boolean isHealthy() {
     return !closed && failure.get() == null;
+  }
+
+  /** Whether it has been closed, or will be at the next {@link #checkHealth}. */
+  boolean isEnding() {
+    return !isHealthy() || !log().isOpened();
   }
 
   void checkHealth() throws IOException {

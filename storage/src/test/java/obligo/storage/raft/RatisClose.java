@@ -6,11 +6,13 @@ import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import obligo.storage.Journal;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.util.AwaitToRun;
+import org.apache.ratis.util.Daemon;
 
 /** Has Ratis close itself, as it does when a write fails, at the worst moment. */
 public final class RatisClose {
@@ -66,13 +68,51 @@ public final class RatisClose {
     release.complete(null);
   }
 
+  /**
+   * Has one of Ratis's threads fail, perhaps since it reads the log just after that was closed.
+   * Returns whether the failure reached the handler that ends a process.
+   */
+  public static boolean failingThreadEndsTheProcess(Journal journal, boolean closesTheLog)
+      throws IOException, InterruptedException, ReflectiveOperationException {
+    Member member = RatisMemory.memberOf(journal);
+    RaftLog log = member.log();
+    Thread thread =
+        Daemon.newBuilder()
+            .setName("commits")
+            .setThreadGroup(divisionOf(member).getThreadGroup())
+            .setRunnable(
+                () -> {
+                  var _ = log.getEntries(0, 1);
+                  throw new IllegalStateException("a defect");
+                })
+            .build();
+    if (closesTheLog) {
+      RatisCache.stopEviction(log);
+      log.close();
+    }
+    var hasEnded = new AtomicBoolean();
+    Thread.UncaughtExceptionHandler usual = Thread.getDefaultUncaughtExceptionHandler();
+    Thread.setDefaultUncaughtExceptionHandler(
+        (failed, _) -> hasEnded.compareAndSet(false, failed.equals(thread)));
+    try {
+      thread.start();
+      thread.join();
+    } finally {
+      Thread.setDefaultUncaughtExceptionHandler(usual);
+    }
+    return hasEnded.get();
+  }
+
+  private static RaftServer.Division divisionOf(Member member) throws IOException {
+    return member.server().getDivision(member.server().getGroupIds().iterator().next());
+  }
+
   /** The thread that evicts the cache asks for the log's lock just as it is told to stop. */
   private static RaftServer.Division evicting(Journal journal)
       throws IOException, InterruptedException, ReflectiveOperationException {
     Member member = RatisMemory.memberOf(journal);
     var log = (RaftLogBase) member.log();
-    RaftServer.Division division =
-        member.server().getDivision(member.server().getGroupIds().iterator().next());
+    RaftServer.Division division = divisionOf(member);
     var evicting = new CountDownLatch(1);
     AwaitToRun eviction = new AwaitToRun("eviction", () -> evictOnceStopped(log, evicting)).start();
     RatisCache.stopEviction(log);
