@@ -182,6 +182,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Relaying between hubs](relaying-between-hubs.md)
 - [Lanes of a hub](lanes-of-a-hub.md)
 - [Attacking lanes, workers and leaner replication](attacking-lanes-and-workers.md)
+- [Three hostile seeds, and a late commit](three-hostile-seeds-and-a-late-commit.md)
 - [The owner that seemed stuck](the-owner-that-seemed-stuck.md)
 - [Late verdicts with nothing failing](late-in-the-simulator.md)
 - [Generating Meridian, and judging it at five million verdicts a second](synthetic-workload.md)
