@@ -28,6 +28,12 @@ A rule whose instances really wait behind another's backlog in the store is stil
 Seed 10,000,000,216, a hot key at home, has 976 instances open 5 s after the rule's removal, where 100 are allowed. They are not stuck. The removal takes effect only after the epochs that were granted, here at epoch 60, just when the check looks.
 Until then each epoch opens 400 more, and the monitor, which is full, ends them two or three epochs later. With that one check taken out, all had ended by epoch 64, and all else held. It belongs to [the open bug of hot keys](bugs/a-costly-rule-can-delay-others-on-the-new-core.md), and the check is unchanged.
 
+## Fresh seeds
+
+1,500 runs of 19 modes held, with 822,051 verdicts. About half had seeds above 10,000,000,000. All but 48 had the throwaway check.
+In a further batch of `sites`, seeds 10,007,300,001, 10,007,300,003 and 10,007,300,007 passed the limit of 300 s by the clock, at the lowest priority on starved cores, and the last did so twice. With a core each they held, in 11 to 17 s.
+There was no time for `lanes`, `groups`, `skewed`, `declaring`, `changing_healthy`, the three of `rendezvous`, `starved`, `cramped` and `loaded`, nor for all the attacks of `hostile` after the fixes.
+
 ## The sink's `InvalidTxnStateException`
 
 `SinkHistoryTest.aSinkThatBeginsAgainLeavesNothingOutForAnEarlierRestore` threw it once in five full runs, and the report was lost. **We did not reproduce that failure.**

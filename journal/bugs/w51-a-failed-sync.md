@@ -52,3 +52,6 @@ Nothing was lost, but one failed sync took down all the replicas of a process. T
 | let such a thread die if its member has failed or its log is closed | chosen: `RatisThreads`. The member is about to be replaced anyway. An `Error` still ends the process |
 
 `JournalTest.aThreadOfRatisThatFailsEndsTheProcessUnlessItsLogWasClosed` failed before. It starts such a thread itself, and does not force the race in Ratis's own.
+
+Three runs on real processes then failed 106, 8 and 65 syncs at random, often at several replicas at once. Ratis's own thread died so at least eight times, and no process ended. The longest wait for a batch was 11.5 s.
+The last two runs had all 27 and 138 verdicts. The first run's one read of verdicts gave none, on starved cores. Its script took any status but 200 for none, and did not keep it, so that is unexplained.
