@@ -39,6 +39,8 @@ final class NamedWriters extends GuessedWriters {
     for (String name : names) {
       state.frontiers.isAlive(name, timeMs);
       holes.forget(name);
+      // It may return with a backlog in any order, so a leap from here is still waited for.
+      holes.inherit(name, timeMs, timeMs);
     }
   }
 }

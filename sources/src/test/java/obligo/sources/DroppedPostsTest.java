@@ -206,6 +206,16 @@ class DroppedPostsTest {
   }
 
   @Test
+  void aSkippedWriterThatReturnsWithItsBacklogOutOfOrderIsWaitedFor() {
+    TestNode node = steady(KINDS.getFirst());
+    var _ = node.take(LiveSource.NO_WRITER, "", /* declaresGap= */ true);
+    node.runUntil(90_000);
+    node.post("a", sale(2, 60_000));
+    node.runUntil(90_200);
+    assertThat(node.post("a", sale(1, 31_000)).late()).isZero();
+  }
+
+  @Test
   void aRecordOfATypeThatOnlyTheLeaderKnewIsNotTakenForNothing() {
     TestNode node = steady(KINDS.getFirst());
     RefusedPost post = node.salvage(record("new", 1, 30_000));
