@@ -86,7 +86,9 @@ class StoredChangesTest {
     "level-9/grown, false",
     "level-9/grown, true",
     "level-10/grown, false",
-    "level-10/grown, true"
+    "level-10/grown, true",
+    "level-11/grown, false",
+    "level-11/grown, true"
   })
   @TakesMinutes
   void storedStepsGoOnWithAnAddedFieldAndNode(String sample, boolean fromBackup) throws Exception {
@@ -159,7 +161,8 @@ class StoredChangesTest {
         "level-7/lost-site-new",
         "level-8/lost-site",
         "level-9/lost-site",
-        "level-10/lost-site"
+        "level-10/lost-site",
+        "level-11/lost-site"
       })
   @TakesMinutes
   void theOtherSitesGoOnWithoutALostOne(String sample) throws Exception {
@@ -191,7 +194,8 @@ class StoredChangesTest {
         "level-7/lost-site-new",
         "level-8/lost-site",
         "level-9/lost-site",
-        "level-10/lost-site"
+        "level-10/lost-site",
+        "level-11/lost-site"
       })
   @TakesMinutes
   void aBackupFromBeforeTheLossBringsEverySiteBack(String sample) throws Exception {

@@ -58,7 +58,9 @@ class StoredClustersTest {
     "level-9/replicated, replicated",
     "level-9/stored, replicated",
     "level-10/replicated, replicated",
-    "level-10/stored, replicated"
+    "level-10/stored, replicated",
+    "level-11/replicated, replicated",
+    "level-11/stored, replicated"
   })
   @TakesMinutes
   void aClusterThatAReleaseWroteGoesOnToTheRightVerdicts(String name, String journal)

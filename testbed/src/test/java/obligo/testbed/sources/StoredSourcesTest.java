@@ -89,7 +89,8 @@ class StoredSourcesTest {
         "level-7/sources-new",
         "level-8/sources",
         "level-9/sources",
-        "level-10/sources"
+        "level-10/sources",
+        "level-11/sources"
       })
   void sourcesAndASinkGoOnFromWhereAReleaseLeftThem(String sample, @TempDir Path kafka)
       throws Exception {
