@@ -109,6 +109,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [The state store on real processes](the-state-store-on-real-processes.md)
 - [A backlog of lasting instances](a-backlog-of-lasting-instances.md)
 - [What a long deadline costs on the wire](the-cost-of-a-long-deadline.md)
+- [Filtered feeds for keepers](filtered-feeds.md)
 - [The figures for deadlines of days](the-figures-for-days.md)
 
 ## Storage and recovery

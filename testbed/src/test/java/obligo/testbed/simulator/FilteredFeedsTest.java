@@ -29,6 +29,7 @@ import obligo.state.Table;
 import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the members of a large group feed its keepers, while few of its instances are stored. */
@@ -131,15 +132,25 @@ class FilteredFeedsTest {
 
   /**
    * Each sale is recalled in another epoch of its life, so some recall falls into every phase of a
-   * filter's change. The longest delay outlasts a keeper's patience.
+   * filter's change. The longest delays outlast a keeper's patience. A test of a field keeps
+   * answers waiting at the keeper, while it asks the member about earlier ones.
    */
-  @ParameterizedTest(name = "{0} ms each way")
-  @ValueSource(ints = {2, 150, 400, 900})
-  void noMatchIsLostWhileAFilterIsOnItsWay(int delayMs) {
-    var run = new Group(MANY_HUBS, "count[0,150](recall(id == s.id) at all) == 1", 1 << 19);
+  @ParameterizedTest(name = "{0} ms each way, testing a field: {1}")
+  @CsvSource({
+    "2,false",
+    "150,false",
+    "400,false",
+    "900,false",
+    "2500,false",
+    "150,true",
+    "300,true"
+  })
+  void noMatchIsLostWhileAFilterIsOnItsWay(int delayMs, boolean testsAField) {
+    String formula = "count[0,250](recall(id == s.id%s) at all) == 1";
+    var run = new Group(MANY_HUBS, formula.formatted(testsAField ? ", lot >= 0" : ""), 1 << 19);
     run.delayOfTheMemberMs = delayMs;
-    int ages = 80;
-    int epochs = 60;
+    int ages = 120;
+    int epochs = 100;
     for (int epoch = 0; epoch < epochs + ages; epoch++) {
       int now = epoch;
       List<Event> sales = events(SALE, ages * now, now < epochs ? ages * (now + 1) : 0);
@@ -150,9 +161,25 @@ class FilteredFeedsTest {
               .toList();
       run.seal(node -> node == OWNER ? sales : node == MEMBER ? recalls : List.of());
     }
-    run.idle(250);
+    run.idle(500);
 
     assertThat(run.verdicts).hasSize(ages * epochs).containsOnly(Verdict.MET);
+  }
+
+  @Test
+  void aMemberThatHasYetToConfirmOneFilterIsNotAskedBeforeItHasTheNext() {
+    var run = new Group(MANY_HUBS, "count[0,200](recall(id == s.id) at all) == 1", 1 << 19);
+    run.sealAt(OWNER, events(SALE, 0, 1));
+    run.idle(40);
+    run.delayOfTheMemberMs = 2_500;
+    run.sealAt(OWNER, events(SALE, 1, 2));
+    run.idle(15);
+    run.sealAt(OWNER, events(SALE, 2, 3));
+    run.idle(50);
+    run.sealAt(MEMBER, events(RECALL, 0, 3));
+    run.idle(300);
+
+    assertThat(run.verdicts).hasSize(3).containsOnly(Verdict.MET);
   }
 
   @Test
@@ -224,7 +251,7 @@ class FilteredFeedsTest {
   }
 
   private static Event event(int type, long id) {
-    return new Event(type, new long[] {id}, Event.NO_TEXTS);
+    return new Event(type, new long[] {id, 0}, Event.NO_TEXTS);
   }
 
   /** Its instances go to the store at an age of ten epochs. */
@@ -250,8 +277,8 @@ class FilteredFeedsTest {
           new Topology(IntStream.range(0, NODES).mapToObj(node -> "n" + node).toList(), Map.of());
       String rules =
           """
-          event sale(id: int)
-          event recall(id: int)
+          event sale(id: int, lot: int)
+          event recall(id: int, lot: int)
           event repair(id: int)
           state recalled(id) from recall to repair
           rule r on s: sale at all expect
