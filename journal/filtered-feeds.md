@@ -72,7 +72,7 @@ On real processes, 16 nodes at 30,000 events a second gave 2,543,256 right verdi
 
 ## What is left
 
-- **The last version had not run at full size when this was written.** There the machines are full before second 30, and the routers are the next limit: they forward a backlog's rows to all 348 members.
+- **At full size the workload still does not finish.** With the last version, at `019ed263`, 96 of about 102 million verdicts had come after 150 s. Handshakes took 9.5 cores from second 34 on. Late in the run nodes spent 55% of their time in the durable path, on work for each row and member, and routers 42% answering batches. We did not find out whether the overload had had the group divided.
 - A large cluster whose group is dense from the start now gives its first run of rows to two keepers, and sends their cells to all members, before the group is divided. That was tested with 20 nodes only.
 - An overload that stores over 50,000 to 100,000 keys in a short time still divides such a group for good, with all the links of 16 keepers.
 - A filtering keeper remembers no keys, so it asks the hubs about every new row. Slow members are therefore left out more often: 583 times in the starved run, against 171.
