@@ -146,8 +146,8 @@ class FilteredFeedsTest {
     "300,true"
   })
   void noMatchIsLostWhileAFilterIsOnItsWay(int delayMs, boolean testsAField) {
-    String formula = "count[0,250](recall(id == s.id%s) at all) == 1";
-    var run = new Group(MANY_HUBS, formula.formatted(testsAField ? ", lot >= 0" : ""), 1 << 19);
+    String recall = testsAField ? "recall(id == s.id, lot >= 0)" : "recall(id == s.id)";
+    var run = new Group(MANY_HUBS, "count[0,250](" + recall + " at all) == 1", 1 << 19);
     run.delayOfTheMemberMs = delayMs;
     int ages = 120;
     int epochs = 100;
