@@ -86,3 +86,7 @@ The keepers' traffic is gone, but **these machines are too small for this worklo
 - **The first two runs of Meridian measured the drivers.** To get figures for each machine we ran five drivers on each machine of five cores, and two of those were saturated: the slowest 1% took 42 s. The report now has each node's delays.
 - The very first also met its load before it served, since one machine needed 165 s to start. It stayed up to 74 s behind, and every verdict was right.
 - We had blamed the keepers for the slow minute after the load. It was our own drivers' `status`, and an operator's console would have done the same.
+
+## The release
+
+**What does the release cost on each kind of workload, and does a searching one keep up on larger machines?** The README's table needs every row at one commit. Meridian runs on five cores a machine, and the others on eight, as their old rows did.
