@@ -2,7 +2,9 @@
 
 Found while writing the fixes of H41 and H42, and shown in virtual time.
 
-**Open.** It now has a way out that needs no other copy.
+**Gone with [the control log](../one-control-log.md)**, in `3709d5b4`. A log that is put back alone now halts, and the whole cluster must be restored, so the promise that it resumes was withdrawn. `RestoreTest.onePartitionAfterADiskHasBeenFull` and `onePartitionAfterManyLongOpenInstancesWereDecided` show the halt. The tests named below were replaced.
+
+As it was last described, it was open, with a way out that needed no other copy.
 
 **How it shows.** The log alone is put back, from a copy within the retention, and a node's monitor stops for all its rules. `status` says so. It takes one of two things since the copy:
 

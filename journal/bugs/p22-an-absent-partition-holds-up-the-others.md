@@ -2,7 +2,9 @@
 
 Found in a review of the fix for U10.
 
-**Open, by choice: a right answer comes before availability.**
+**Fixed by [the control log](../one-control-log.md)**, in `3709d5b4`: each partition has grants of its own. The test is now `GrantTest.aPartitionThatIsAwayForLongerHoldsUpNoOther`, and is no longer marked. What is left is that [all verdicts need the control log](limits-that-only-the-journal-had.md#the-control-log).
+
+The rest of this page is as it was written, when the bug was left open because a right answer comes before availability.
 
 **How it shows.** If one partition of the log has no leader, or is cut off, for over four seconds, no partition logs verdicts until it is back. Those that need nothing of it wait too.
 Ledgers are served meanwhile, nothing is lost, and `status` names the partition. A failover of up to three seconds makes nobody else late.

@@ -2,7 +2,9 @@
 
 Found in a review of the fix for W30.
 
-**Open, by choice: a right answer comes before availability.**
+**Fixed by [the control log](../one-control-log.md)**, in `3709d5b4`: a declaration can no longer be undone, so it needs no lease. The test below is no longer marked, and stops all of the log's processes. A process that starts while the control log is away may still not know an added event.
+
+The rest of this page is as it was written, when the bug was left open because a right answer comes before availability.
 
 **How it shows.** A process that has not reached a leader of partition 0 for five seconds answers 503 to a batch with an added event. Its ledger's later batches wait behind that one.
 Nothing is lost, and the events that the cluster started with are taken regardless. It breaks the promise that every node takes an added event once the change is answered (R8).

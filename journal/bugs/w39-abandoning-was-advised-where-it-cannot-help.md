@@ -2,7 +2,9 @@
 
 Found by a tester of H44's way out, on real processes.
 
-**Open.** The advice is mended, and a node that triggers no rule goes on. One that triggers a rule still stops.
+**Gone with [the control log](../one-control-log.md)**, in `3709d5b4`. A log that is put back alone now halts, and the whole cluster must be restored, so the promise that it resumes was withdrawn. `RestoreTest.onePartitionAfterABacklogFilledItsNodesDisk` shows the halt, whether or not the node triggers a rule. The tests named below were replaced.
+
+As it was last described, the advice was mended, and a node that triggered no rule went on. One that triggered a rule still stopped.
 
 **How it showed.** The log was copied while a bank's ledger was away. Its backlog filled its disks, the log was put back, and its monitor stopped, as in H44.
 The operator abandoned the only rule, as the error advised. 4,000 instances became `undecided`, and the monitor stayed stopped.

@@ -2,7 +2,9 @@
 
 Found by a tester of the operator's tools, on real processes.
 
-**Partly fixed.**
+**Gone with [the control log](../one-control-log.md)**, in `3709d5b4`. A log that is put back alone now halts, and the whole cluster must be restored, so the promise that it resumes was withdrawn. `PastLowWatermarks` is deleted, and `RestoreTest.onePartitionAfterANodeOfAnotherHasRestarted` shows the halt. The tests named below were replaced.
+
+As it was last described, it was partly fixed.
 
 **How it showed.** The log was put back while a till was down, and copied again. That second copy was put back at three quarters of the retention, and the till's monitor stopped for good.
 
