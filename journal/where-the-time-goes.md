@@ -91,3 +91,4 @@ The keepers' traffic is gone, but **these machines are too small for this worklo
 
 **What does the release cost on each kind of workload, and does a searching one keep up on larger machines?** The README's table needs every row at one commit. Meridian runs on five cores a machine, and the others on eight, as their old rows did.
 A second run of Meridian cuts off a machine and then a site, since **nobody knows whether the new hand-over and placement changed how it comes back.**
+That Meridian was later than earlier commits were on other machines. **Is it the release or the machines?** So `2ac8620d` runs on the same ones.
