@@ -65,3 +65,29 @@ We had guessed that the reproductions mostly wait. They took over 120 s of proce
 | 127eb18c | uneven | 2,500 | 8.91% |
 
 We first took it for a regression of the program. Bisecting led to 0bb39eb3, which gave [the simulator](a-harsher-simulator.md) the uneven saves of real machines. So the earlier figure was too kind, and the limit is higher on such disks.
+
+## The second pass
+
+It ran on **596d8bdc**, the program of 0.3.0, on the same day and machine, by another model that wrote none of it. This is a first version, of what ran before the Java tests took the machine.
+
+**So far it has found no lost event, and no wrong, repeated or missing verdict.** Five of seven fault runs failed by lateness.
+
+### The fault check
+
+Each run had a fresh seed and four cores.
+
+| run | seed | what failed |
+| --- | --- | --- |
+| `hubs-lanes` | 184278 | Verdicts took 5.5 s at the cold start, on cores that were 100% busy, and 7.4 s in [the slow minute](#a-slow-minute), at 43% |
+| `crash-keepers` | 654990 | A log leader was killed in the slow minute, and verdicts took 14.3 s. The cores were about 32% busy before and after |
+| `roll` | 697560 | Verdicts took up to 28 s during the four restarts that met the slow minute |
+| `starve` | 869083 | Verdicts took 7.5 s at the cold start, at 100%. Three nodes changed their leaders in the slow minute, none with the warning of a starved leader |
+| `upgrade-keepers` | 669743 | Verdicts took 7.0 s once all served after the upgrade, at 95%. That was 94 s after the first of them were due. Its only earlier run failed there too |
+
+`fence` and `jabs-keepers` held.
+
+### A slow minute
+
+For about 70 s, the median acknowledgement took half a second in three separate clusters, where it had taken 20 ms. Those three and the long run all began to hand leads over within the same two seconds, and `status` said `slow_disk` in a fifth.
+They shared no cores, but all used one virtual disk, as did some reproductions and the release's check. So we infer that the disk was slow. Nothing measured it at the time.
+The failures of that minute stand, but they say little about the faults that those runs inject.
