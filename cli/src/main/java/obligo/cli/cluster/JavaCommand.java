@@ -54,6 +54,13 @@ public final class JavaCommand {
           "-XX:SweeperThreshold=50");
 
   /**
+   * A virtual thread keeps its carrier while it waits to load a class. If all carriers wait so for
+   * one that has none, the process hangs for good, and a quiet process would have only two. They
+   * start on demand. See journal/bugs/two-carriers-waited-to-load-a-class.md.
+   */
+  private static final String CARRIERS = "-Djdk.virtualThreadScheduler.parallelism=32";
+
+  /**
    * Its clients would log each attempt to connect. The connector says when trouble begins and ends.
    */
   private static final String QUIET_KAFKA = "-Dorg.slf4j.simpleLogger.log.org.apache.kafka=error";
@@ -93,6 +100,7 @@ public final class JavaCommand {
     options.addAll(Heap.here().optionsFor(process, onMachine, expectsLoad));
     options.addAll(List.of("-XX:MetaspaceSize=96m", "-XX:TrimNativeHeapInterval=20000"));
     options.addAll(COMPILERS);
+    options.add(CARRIERS);
     if (rehearses) {
       options.addAll(EARLY_COMPILING);
     }
