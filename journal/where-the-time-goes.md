@@ -64,7 +64,7 @@ The cores are the [prototype's shell](the-fixed-cost-of-replication.md#the-floor
 | A hub sorted a rule's facts in order to count them, in 9% of its samples | it only counts | 0.5% in the next profile |
 
 **Handing over**, in its first form and on other machines, whose hosts took 22 cores: eight leads moved between seconds 10 and 34. The worst delay rose to 16 s meanwhile. From second 36 on the slowest 1% took 0.8 to 2.3 s, where the table's run had up to 6.
-Two runs on different machines prove little. With all machines full, that form moved 49 leads and made matters worse, so it was made stricter.
+Two runs on different machines prove little. With all machines full, that form moved 49 leads and made matters worse, so it was [made stricter](a-starved-leader.md).
 
 ## A searching workload
 
@@ -81,6 +81,9 @@ Seed 90117 of `random` searches a group of 348. Neither run finished, and no ver
 
 The keepers' traffic is gone, but **these machines are too small for this workload before any keeper works.** The hubs' machines had under a tenth of their cores idle from the start. Once they are behind, half of a router's time goes to answering open batches with lists of late members.
 
+A third run, at `019ed263`, had the paced `status`, which no longer showed in its profile, and the stricter hand-over. It had 96 million verdicts after 150 s, of about 102 by our estimate, and they came at some 60,000 a second when we stopped it.
+Handshakes again took 10 cores from second 34. Nodes then spent 55% of their time on stored instances, going through 348 members for each row, and routers 42% on open batches.
+
 ## What went wrong
 
 - **The first two runs of Meridian measured the drivers.** To get figures for each machine we ran five drivers on each machine of five cores, and two of those were saturated: the slowest 1% took 42 s. The report now has each node's delays.
@@ -89,6 +92,47 @@ The keepers' traffic is gone, but **these machines are too small for this worklo
 
 ## The release
 
-**What does the release cost on each kind of workload, and does a searching one keep up on larger machines?** The README's table needs every row at one commit. Meridian runs on five cores a machine, and the others on eight, as their old rows did.
-A second run of Meridian cuts off a machine and then a site, since **nobody knows whether the new hand-over and placement changed how it comes back.**
-That Meridian was later than earlier commits were on other machines. **Is it the release or the machines?** So `2ac8620d` runs on the same ones.
+**What does the release cost on each kind of workload, and how does it come back from faults? Does a searching workload keep up on larger machines?** The README's table needs every row at one commit.
+These are single runs of `596d8bdc`, whose [reports](results/596d8bdc) are kept without their lists of processes. Meridian had five cores a machine, and the others eight, as their earlier runs did.
+
+Meridian was later than earlier commits had been on other machines. **Is it the release or the machines?** So `2ac8620d` ran on the same ones, with its defaults. In three sites it starts with no rehearsal.
+
+| | Meridian, seed 91003 | the same at `2ac8620d` | `random-addressed` 91005 | `orders` 91007 | `random` 91006 |
+| --- | --- | --- | --- | --- | --- |
+| cores of all processes | 96 of 200 | 110 of 200 | 179 of 320 | 186 of 320 | 185 of 320 |
+| cores that the hosts took | 23 | 24 | 43 | 34 | 39 to 47 |
+| a save: typical; slowest 1%, s | 0.07; 0.6 | 0.10; 2.9 | 0.08; 0.7 | 0.07; 0.8 | 0.08; 0.9 |
+| a verdict: typical; slowest 1%; the last, s | 0.40; 5.8; 8.7 | 0.47; 15; 83 | 0.94; 36; 78 | 1.2; 38; 75 | 8; 162; 210 |
+| verdicts over 500 ms | 34% | 48% | 78% | 88% | nearly all |
+| monitoring bytes an event | 4.2 | 5.7 | 18.5 | 21.3 | 57.8 |
+| copies, against a lean collector | 1.12 | 2.37 | 1.15 | 1.18 | 1.10 |
+| total share | 62% | 124% | 155% | 86% | 479% |
+| verdicts, in millions; mistaken; missing | 334; 0; 0 | 334; 0; 0 | 197; 0; 0 | 198; 0; 0 | 247; 0 in the sample; **82** |
+
+- **On these machines the release is better than `2ac8620d` in every row, and neither is on time.** Its start is slower: 141 s until all monitors work, by half of the machines and by the last alike. The older one was ready in under 75.
+- Meridian's machines divide as in the first table: monitors 26, replication 41, the kernel and tunnels 18, idle 64. A typical save took 91 ms on the median machine, 191 at 90% and 1,343 on the last, whose host took 1.9 cores. No lead moved under the stricter rule.
+- **The irregular workloads are tens of seconds late with a fifth of the cores idle.** Their last verdicts belong to busy nodes: some on machines with one core idle or less, and one on a machine with two. We took no profile of those runs. They have not gained: `orders` took 175 cores at `9527d58`, with a median of 0.4 s, on other machines.
+- **The searching workload collapses on eight cores a machine too.** Verdicts slowed from second 50, and a third were missing when the drivers gave up, 160 s after the load. Monitors then took 126 cores and collectors 51. There were 53 changes of leader, three of them for starvation.
+
+A second run of Meridian, with seed 91004, lasted 154 s. All 803,170,903 verdicts were right.
+
+| fault, for 15 s | worst delay | as before, after its end | at `299ac1fe` | target |
+| --- | --- | --- | --- | --- |
+| the busiest settler's machine is cut off | 4.6 s, and 5.4 s after its return, in a run whose healthy worst was 1.3 to 5 | | 7.4 s | 2 s |
+| a site is away | 39 s | 30 s | not within 45 s | 10 s |
+
+Two more things showed:
+
+- [One process hung at its start](bugs/two-carriers-waited-to-load-a-class.md), which cost a run.
+- **No run here had the processes' start-up cache.** From a checkout, the launcher's class path names a folder that only a packed release has, and the cache is then skipped in silence. So a packed release may start sooner than these figures. That is not mended, nor measured.
+
+## What stands in the way
+
+We stopped here, at five times the limit in cores, because the release had to be checked.
+
+| obstacle | the measurement | what would remove it |
+| --- | --- | --- |
+| Replication costs for each batch, and hardly for each event | 41 cores for 12,000 appends a second and the log, against the prototype's 10. [Fewer wake-ups](the-fixed-cost-of-replication.md) gave 6% | several nodes in one process with one log, or a lighter library. Either changes what is stored |
+| Every owner waits for the slowest settler | two machines of forty made the tail, and delays reached 16 s while leads moved | a follower whose monitor is warm, so that a lead can move at once |
+| A backlog at a large group makes each row dearer | stored rows and open batches each go through hundreds of members, and then take half of the time | one frontier for a group, which rows share |
+| Each JVM compiles the same code | 153 cores for 140 s at a start | the same shared process |
