@@ -215,6 +215,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Irregular workloads on real machines](irregular-workloads-on-machines.md)
 - [Running for hours](running-for-hours.md)
 - [Against a Flink job](against-flink.md)
+- [0.3.0 against earlier versions, and against Flink](0-3-0-against-earlier-versions.md)
 - [What the fixes since 79f4c43 cost](what-the-fixes-cost.md)
 - [Full size, on separate machines](the-new-core-at-full-size.md)
 - [Earlier runs of the fault check](earlier-fault-runs.md)
