@@ -81,7 +81,7 @@ The ids are those of [the full list](../docs/promise-checks.md). *Held* means th
 | 1. Acknowledged events are saved: S1, S2, S4, S6 to S9, S13 to S15 | held | every run; `amnesia`, `partition`, `loss-gap` |
 | 2. Verdicts are proved, and never reversed: V1 to V3, V7, V8, V15 to V17, V19 | held | every run; `fence`, `storm-random`, chore `feed` |
 | 3. Exactly one verdict, in a durable log: V4, V5, V10, C1, O1 | held | every run, the upgrades and the long run |
-| 4. Five epochs: D1, D2, G1 | **broken** | all three timed runs, from a cold start, and 0.25% of the long run from its ninth minute. Meridian's benchmark kept it after its warm-up |
+| 4. Five epochs: D1, D2, G1 | **broken** | all three timed runs, from a cold start, and 0.24% of the long run from its ninth minute. Meridian's benchmark kept it after its warm-up |
 | 4. On time again, and back within 5 s: V6, V9, D5 to D7 | **broken** | eight more runs. All the late verdicts did come |
 | 5. Messages under a tenth: T1, T2 | held on Meridian | 3.0% of messages and 5.7% of bytes, or 57% with the copies. P9, which the first pass showed, was not run again |
 | An overload of all machines changes no leader: D18 | **broken** | both runs of `starve`. The second may be the extreme overload that the promise excepts |
@@ -119,7 +119,7 @@ A build whose log does not fence broke `no-monitor-fails`, as it must (seed 3011
 | `calm --timed`, on 12 cores | 2b1f6198 | 238305 | 9 verdicts of the first second took up to 0.8 s (77%) |
 
 `roll`, `starve` and `calm` each had one further run, for a quiet disk or more cores. Both outcomes stand, and nothing else was repeated.
-No other work of ours used the cores of the timed runs. But the host took 3 to 9 of the machine's 32 cores during the first two, and almost none during the third. Why a cold start fills the cores for so long was not looked into.
+No other work of ours used the cores of the timed runs. But the host took 2 to 9 of the machine's 32 cores during the first two, and almost none during the third. Why a cold start fills the cores for so long was not looked into.
 
 ### A slow minute
 
