@@ -20,7 +20,7 @@ These are the medians of three runs on Meridian. The two columns for 0.3.0 are o
 | memory of all processes, GiB | 0.5 | 13.5 | 40.0 | 40.1 | 40.0 |
 | start-up, s | under 20 | 21 | 73 | 67 | 65 |
 
-`596d8bdc` lacks one later change to the program, `2b1f6198`, which [gives virtual threads more carriers](bugs/two-carriers-waited-to-load-a-class.md). That was not timed here.
+`596d8bdc` lacks one later change to the program, `2b1f6198`, which [gives virtual threads more carriers](bugs/two-carriers-waited-to-load-a-class.md). That is in none of the tables.
 
 ## How
 
@@ -105,9 +105,11 @@ The delays are of a sample of 110,000 to 129,000, which were all late but for 5 
 - **No processor time was saved.** The cores show what each could get, and the gauge overstates them in a run that is far behind: it gave 43 to 51 of 32 for the first second. The host's own count, which includes the driver and the oracle,
   was 2,536, 2,106 and 2,047 s for the release, and 2,199, 2,188 and 2,078 s for 0.3.0.
 - **The steady bytes look half as many again, but the release mostly sends its own later.** Over the whole run the medians are 14.2 and 14.8. That answers the question left in [A leaner monitor](a-leaner-monitor.md#the-whole-cluster-against-the-release).
-  The whole run's total share fell from 157% to 76%. Its byte share is about 25% for both, far over the target of 10%.
+  The whole run's total share fell from 157% to 76%. Its byte share is about 25% for both.
 - **Acknowledgements are slower under this overload.** Their p99 was 9.7, 11.2 and 11.0 s, against the release's 7.9, 1.7 and 1.6. We did not find out why.
 
 ## The Flink comparison's commands
 
 The harness gives Obligo 30 s to start, and at this size it now takes 61 to 95. So the commands in [its README](../baselines/flink/README.md) now have `--lead 120`.
+Each then ran once, for 10 s instead of 60, on a program that has `2b1f6198`. Obligo was ready after 92 and 52 s, and no verdict was wrong. With the same one rule and local journals, Obligo sent 1.68 bytes an event on 4.3 cores, with a median delay of 185 ms.
+Flink, sent lean events, took 13.16 bytes, 0.30 cores and 6 ms.
