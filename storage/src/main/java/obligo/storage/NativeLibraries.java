@@ -39,6 +39,21 @@ public final class NativeLibraries {
             .formatted(temporary, own));
   }
 
+  /**
+   * A path as text for RocksDB. It would take a character beyond U+FFFF for two others, and so look
+   * in another folder.
+   */
+  public static String nameOf(Path path) {
+    String name = path.toString();
+    if (name.codePoints().anyMatch(Character::isSupplementaryCodePoint)) {
+      throw new BadInput(
+          ("cannot keep data in %s: its path has a character beyond U+FFFF, such as an emoji."
+                  + " Use a folder without one")
+              .formatted(path));
+    }
+    return name;
+  }
+
   private static boolean runsCode(Path folder) throws IOException {
     Path probe = Files.createTempFile(folder, "obligo", ".so");
     try {

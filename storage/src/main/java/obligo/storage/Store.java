@@ -81,6 +81,8 @@ public final class Store implements AutoCloseable {
     this.transport = transport;
     this.health = health;
     this.barriers = barriers;
+    // A state store may be needed only weeks later.
+    var _ = NativeLibraries.nameOf(settings.directory().toAbsolutePath());
     this.lock = lock(settings.directory());
     this.probe =
         new DiskProbe(

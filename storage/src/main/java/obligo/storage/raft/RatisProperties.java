@@ -1,5 +1,6 @@
 package obligo.storage.raft;
 
+import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -19,15 +20,26 @@ final class RatisProperties {
   private RatisProperties() {}
 
   static RaftProperties of(Settings settings, Path directory, boolean alone) {
-    RaftProperties properties = new RaftProperties();
+    RaftProperties properties = storingIn(directory);
     RaftConfigKeys.Rpc.setType(properties, new RatisTransport.Type());
-    RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
     setTimes(properties, settings.electionTimeout().toMillis(), alone);
     setLog(properties, SizeInBytes.valueOf(settings.segmentBytes()));
     // Those who submit have tighter bounds of their own.
     RaftServerConfigKeys.Write.setElementLimit(properties, 1 << 16);
     RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf("1GB"));
     return properties;
+  }
+
+  /** As a property's text, a path would be split at its commas, and its ${...} replaced. */
+  private static RaftProperties storingIn(Path directory) {
+    return new RaftProperties() {
+      @Override
+      public List<File> getFiles(String name, List<File> ifUnset) {
+        return name.equals(RaftServerConfigKeys.STORAGE_DIR_KEY)
+            ? List.of(directory.toFile())
+            : super.getFiles(name, ifUnset);
+      }
+    };
   }
 
   private static void setTimes(RaftProperties properties, long timeoutMs, boolean alone) {

@@ -14,6 +14,7 @@ import obligo.state.Changes;
 import obligo.state.Keys;
 import obligo.state.Row;
 import obligo.state.Table;
+import obligo.storage.NativeLibraries;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -79,6 +80,7 @@ final class RocksTables implements AutoCloseable {
   }
 
   RocksTables(Path folder, Opener opener) throws RocksDBException, IOException {
+    String name = NativeLibraries.nameOf(folder);
     RocksLibrary.load(folder.resolveSibling("."));
     Cache cache = Shared.CACHE;
     try {
@@ -100,7 +102,7 @@ final class RocksTables implements AutoCloseable {
               .setMaxOpenFiles(MOST_OPEN_FILES)
               .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
               .setKeepLogFileNum(2);
-      db = own(opener.open(options, folder.toString(), descriptors, families));
+      db = own(opener.open(options, name, descriptors, families));
       owned.addAll(families);
       unlogged = own(new WriteOptions()).setDisableWAL(true);
       unlogged.setMemtableInsertHintPerBatch(true);
@@ -222,7 +224,7 @@ final class RocksTables implements AutoCloseable {
 
   void pin(Path copy) throws RocksDBException {
     try (Checkpoint checkpoint = Checkpoint.create(db)) {
-      checkpoint.createCheckpoint(copy.toString());
+      checkpoint.createCheckpoint(NativeLibraries.nameOf(copy));
     }
   }
 
@@ -251,7 +253,7 @@ final class RocksTables implements AutoCloseable {
   static void verifyFile(Path file) throws RocksDBException {
     try (var options = new Options();
         var table = new SstFileReader(options)) {
-      table.open(file.toString());
+      table.open(NativeLibraries.nameOf(file));
       table.verifyChecksum();
     }
   }

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.OptionalInt;
 import obligo.formats.PrivateFiles;
 import obligo.model.BadInput;
+import obligo.storage.NativeLibraries;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
@@ -65,12 +66,12 @@ public final class ScratchMap implements AutoCloseable {
   private RocksDB create() throws IOException, RocksDBException {
     RocksLibrary.load(PrivateFiles.createFolders(folder));
     destroy();
-    return RocksDB.open(folder.toString());
+    return RocksDB.open(NativeLibraries.nameOf(folder));
   }
 
   private void destroy() throws RocksDBException {
     try (var options = new Options()) {
-      RocksDB.destroyDB(folder.toString(), options);
+      RocksDB.destroyDB(NativeLibraries.nameOf(folder), options);
     }
   }
 
