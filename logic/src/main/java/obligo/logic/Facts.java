@@ -82,15 +82,16 @@ public final class Facts {
 
   /**
    * Every node of the slot's place has answered through this epoch, which is {@code FOREVER} for a
-   * closed one. It replaces the last such statement and its exceptions.
+   * closed one. It replaces the last such statement. Whoever has only a summary of a place gives
+   * its least epoch here, which leaves all later ones unknown at every node.
    */
   public void heard(int slot, long through) {
-    slot(slot).heard(through);
+    heard(slot, through, LateNodes.NONE);
   }
 
-  /** An exception to {@link #heard}, to be made after it and once for a node. */
-  public void late(int slot, int node, long through) {
-    slot(slot).late(node, through);
+  /** The same with all its exceptions. It takes no longer for many of them. */
+  public void heard(int slot, long through, LateNodes exceptions) {
+    slot(slot).heard(through, exceptions);
   }
 
   /**

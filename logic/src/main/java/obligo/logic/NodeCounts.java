@@ -13,7 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import obligo.language.NumberRange;
 import obligo.logic.Formula.Nodes;
-import obligo.logic.SlotFacts.Late;
+import obligo.logic.LateNodes.Late;
 
 /**
  * Counts the nodes at which an atom holds, in one pass over a range of epochs. "At least n" is true
@@ -51,7 +51,7 @@ final class NodeCounts {
     this.first = first;
     this.last = last;
     changes = ofState ? facts.rows() : changesOfEvents(facts, first, last);
-    boolean apart = !facts.late().isEmpty() && !hasSums(changes);
+    boolean apart = facts.hasLate() && !hasSums(changes);
     Late punctual = new Late(Facts.ANY_NODE, apart ? facts.heard() : facts.heardFromAll());
     ranking.add(punctual);
     if (apart) {
@@ -67,7 +67,7 @@ final class NodeCounts {
   static Signal over(Nodes nodes, long first, long last, SlotFacts facts, Assumptions assumed) {
     boolean plainlyTooFew =
         !nodes.ofState()
-            && facts.late().isEmpty()
+            && !facts.hasLate()
             && !facts.isNarrowed()
             && !facts.hasGap(first, last)
             && facts.rows().total(first, last) < nodes.atLeast();

@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What has been answered for one slot. */
 final class SlotFacts {
-  record Late(int node, long through) {}
-
   private static final int MANY_EVENTS = 1 << 14;
   private static final int LEAST_PART_DROPPED = 16;
 
@@ -25,7 +23,7 @@ final class SlotFacts {
 
   private final long earliest;
   private final List<Stretch> gaps = new ArrayList<>();
-  private final List<Late> late = new ArrayList<>();
+  private LateNodes late = LateNodes.NONE;
   private Rows rows;
 
   /** The matches that came one by one. The detail of a row is the place of its event here. */
@@ -55,7 +53,7 @@ final class SlotFacts {
   /** What an atom sees that names a hidden field: nothing saved, and no epoch complete. */
   static SlotFacts blind(long earliest) {
     SlotFacts facts = new SlotFacts(earliest);
-    facts.heard(FOREVER);
+    facts.heard(FOREVER, LateNodes.NONE);
     facts.gap(EVERY_NODE, earliest, FOREVER);
     return facts;
   }
@@ -68,10 +66,7 @@ final class SlotFacts {
             : new SlotFacts(earliest, rows, events, summaries);
     view.relevant = epochs;
     view.ofState = ofState;
-    view.heard(heard);
-    for (int i = 0; i < late.size(); i++) {
-      view.late(late.get(i).node(), late.get(i).through());
-    }
+    view.heard(heard, late);
     for (int i = 0; i < epochs.size() && !gaps.isEmpty(); i++) {
       Stretch kept = epochs.get(i);
       for (Stretch gap : gaps) {
@@ -102,7 +97,7 @@ final class SlotFacts {
     totalledThrough = -FOREVER;
     gaps.clear();
     gap(EVERY_NODE, earliest, -1);
-    heard(-1);
+    heard(-1, LateNodes.NONE);
   }
 
   void setTotalledThrough(long epoch) {
@@ -113,10 +108,10 @@ final class SlotFacts {
     return totalledThrough;
   }
 
-  void heard(long through) {
+  void heard(long through, LateNodes exceptions) {
     heard = Math.max(-1, through);
-    heardFromAll = heard;
-    late.clear();
+    heardFromAll = Math.min(heard, exceptions.least());
+    late = exceptions;
   }
 
   /** The watermark of the nodes that are not late. */
@@ -129,21 +124,17 @@ final class SlotFacts {
   }
 
   long heardFrom(int node) {
-    for (int i = 0; i < late.size(); i++) {
-      if (late.get(i).node() == node) {
-        return late.get(i).through();
-      }
-    }
-    return node == Facts.ANY_NODE || node == EVERY_NODE ? heardFromAll : heard;
+    return node == Facts.ANY_NODE || node == EVERY_NODE
+        ? heardFromAll
+        : late.throughOf(node, heard);
   }
 
-  void late(int node, long through) {
-    late.add(new Late(node, Math.max(-1, through)));
-    heardFromAll = Math.clamp(through, -1, heardFromAll);
+  boolean hasLate() {
+    return heardFromAll < heard;
   }
 
-  List<Late> late() {
-    return late;
+  List<LateNodes.Late> late() {
+    return late.behind(heard);
   }
 
   boolean isNarrowed() {

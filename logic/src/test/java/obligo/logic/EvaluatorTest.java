@@ -19,6 +19,7 @@ import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import obligo.model.Epochs;
 import obligo.model.Verdict;
 import org.junit.jupiter.api.Test;
@@ -217,7 +218,7 @@ class EvaluatorTest {
   @Test
   void aSumOfStatesWaitsForALateMemberThatMayBeInIt() {
     Facts facts = heard(9, 9);
-    facts.late(0, 2, 4);
+    facts.heard(0, 9, LateNodes.of(Stream.of(new LateNodes.Late(2, 4))));
     facts.state(0, Facts.ANY_NODE, 0, 1, 0);
     assertThat(EVALUATOR.forecast(Formulas.nodes(0, true, 3, 1), 6, facts))
         .isEqualTo(new Forecast(MET, 6));

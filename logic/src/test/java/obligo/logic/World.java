@@ -112,11 +112,13 @@ record World(int unseenPast, int[][][] amounts, boolean[][] gaps, long[] heard) 
     List<Runnable> news = new ArrayList<>();
     for (int slot = 0; slot < SLOTS; slot++) {
       long most = Arrays.stream(nodesOf(slot)).mapToLong(node -> heard[node]).max().orElseThrow();
-      facts.heard(slot, most);
+      facts.heard(
+          slot,
+          most,
+          LateNodes.of(
+              Arrays.stream(nodesOf(slot))
+                  .mapToObj(node -> new LateNodes.Late(node, heard[node]))));
       for (int node : nodesOf(slot)) {
-        if (heard[node] < most) {
-          facts.late(slot, node, heard[node]);
-        }
         for (long epoch = before[node] + 1; epoch <= Math.min(EPOCHS, heard[node]); epoch++) {
           news.add(newsOf(facts, slot, node, epoch));
         }

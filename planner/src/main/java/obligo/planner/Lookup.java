@@ -51,6 +51,18 @@ public record Lookup(
         && !(place instanceof Place.Addressed(var field) && field.absenceSlot() >= 0);
   }
 
+  /**
+   * Whether silence proves nothing of an epoch until every node of the place has answered for it.
+   * That is known only of a plain count of events, which the settlers alone test. Anything else may
+   * tell the nodes apart, as "before" does, which rules out all but the trigger's in its epoch.
+   */
+  public boolean waitsForAllNodesAlike() {
+    return switch (need) {
+      case ANY, EPOCHS, COUNTS -> query instanceof Query.Events && !parameters.positioned();
+      case NODES, EVENTS -> false;
+    };
+  }
+
   /** Gives the sink the key, just as {@link Index#key} does for an event that has it. */
   public void key(@Nullable Event trigger, ValueSink sink) {
     if (query instanceof Query.States) {

@@ -11,6 +11,7 @@ import obligo.engine.explain.JournalAnswer.Match;
 import obligo.logic.Evaluator;
 import obligo.logic.Facts;
 import obligo.logic.Forecast;
+import obligo.logic.LateNodes;
 import obligo.logic.Occurrence;
 import obligo.logic.Residual;
 import obligo.model.Event;
@@ -104,11 +105,11 @@ final class PlannedProof implements Proof {
     for (int slot = 0; slot < answers.size(); slot++) {
       List<RecordedAnswer> all = answers.get(slot);
       long heard = all.stream().mapToLong(each -> each.through(epoch)).max().orElse(FOREVER);
-      facts.heard(slot, heard);
+      facts.heard(
+          slot,
+          heard,
+          LateNodes.of(all.stream().map(it -> new LateNodes.Late(it.node(), it.through(epoch)))));
       for (RecordedAnswer each : all) {
-        if (each.through(epoch) < heard) {
-          facts.late(slot, each.node(), each.through(epoch));
-        }
         if (questions.get(slot).ofState()) {
           addChanges(facts, slot, each, epoch);
         } else {

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.List;
 import obligo.language.Value.Summary;
 import obligo.logic.Facts;
+import obligo.logic.LateNodes;
 import obligo.model.Epochs;
 import obligo.planner.Lookup;
 import obligo.planner.Query;
@@ -88,12 +89,12 @@ final class SlotReader {
   void tellCoverage() {
     noteHowCoverageMoved(batch.coverage());
     long through = Math.min(Math.max(from - 1, batch.coverage().through()), last());
-    rule.facts.heard(lookup.slot(), through);
-    for (Coverage.Late late : batch.coverage().late()) {
-      if (Math.max(from - 1, late.through()) < through) {
-        rule.facts.late(lookup.slot(), late.node(), Math.max(from - 1, late.through()));
-      }
-    }
+    rule.facts.heard(
+        lookup.slot(),
+        through,
+        LateNodes.of(
+            batch.coverage().late().stream()
+                .map(it -> new LateNodes.Late(it.node(), Math.max(from - 1, it.through())))));
   }
 
   private void noteHowCoverageMoved(Coverage now) {

@@ -10,8 +10,8 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.IntFunction;
 import obligo.logic.Facts;
+import obligo.logic.LateNodes;
 import obligo.planner.Lookup;
-import obligo.planner.Need;
 import obligo.planner.Query;
 import obligo.protocol.Answers;
 import obligo.protocol.Coverage;
@@ -23,8 +23,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A batch of obligations with all that has been answered, in a form that instances can read. */
 public class AskedBatch implements Peers.Listener {
+  private record LateAtAPlace(Coverage.Late[] latestFirst, LateNodes forFacts) {}
+
   private static final int NONE = -1;
-  private static final Coverage.Late[] NONE_LATE = {};
+  private static final LateAtAPlace NONE_LATE =
+      new LateAtAPlace(new Coverage.Late[0], LateNodes.NONE);
   private static final int EMPTY_BYTES = 400;
   private static final int ROW_BYTES = 64;
 
@@ -40,8 +43,8 @@ public class AskedBatch implements Peers.Listener {
   private List<Coverage.Late> late = List.of();
   private boolean hasLate;
 
-  /** The late nodes of each place that has been asked about since the last answer, latest first. */
-  private @Nullable IdentityHashMap<int[], Coverage.Late[]> lateByPlace;
+  /** The late nodes of each place that has been asked about since the last answer. */
+  private @Nullable IdentityHashMap<int[], LateAtAPlace> lateByPlace;
 
   private final KeptMatches kept;
 
@@ -186,6 +189,10 @@ public class AskedBatch implements Peers.Listener {
    * so that a large group that is out of step costs each of them nothing. Do not change it.
    */
   public Coverage.Late[] lateAt(int row) {
+    return lateAtThePlaceOf(row).latestFirst();
+  }
+
+  private LateAtAPlace lateAtThePlaceOf(int row) {
     if (!hasLate) {
       return NONE_LATE;
     }
@@ -193,14 +200,21 @@ public class AskedBatch implements Peers.Listener {
     if (lateByPlace == null) {
       lateByPlace = new IdentityHashMap<>(2);
     }
-    Coverage.Late[] own = lateByPlace.get(place);
+    LateAtAPlace own = lateByPlace.get(place);
     if (own == null) {
-      own =
+      Coverage.Late[] all =
           late.stream()
               .filter(each -> isAbout(row, each.node()))
               .sorted(Comparator.comparingLong(Coverage.Late::through))
               .toArray(Coverage.Late[]::new);
-      lateByPlace.put(place, own.length == 0 ? NONE_LATE : own);
+      own =
+          all.length == 0
+              ? NONE_LATE
+              : new LateAtAPlace(
+                  all,
+                  LateNodes.of(
+                      Arrays.stream(all).map(it -> new LateNodes.Late(it.node(), it.through()))));
+      lateByPlace.put(place, own);
     }
     return own;
   }
@@ -226,17 +240,7 @@ public class AskedBatch implements Peers.Listener {
   public int copyTo(Facts facts, int slot, Lookup lookup, int row, long from, long to) {
     // Coverage speaks only for the obligation's window, which may be shorter than the lookup's.
     long heard = Math.min(through, Math.min(to, obligations.to(row)));
-    facts.heard(slot, heard);
-    Coverage.Late[] own = lateAt(row);
-    // Unless nodes count one by one, or one has a gap, only the furthest behind matters.
-    boolean areApart =
-        lookup.need().compareTo(Need.NODES) >= 0
-            || lookup.query() instanceof Query.States
-            || !gaps.isEmpty();
-    int most = areApart ? own.length : 1;
-    for (int i = 0; i < Math.min(most, own.length) && own[i].through() < heard; i++) {
-      facts.late(slot, own[i].node(), own[i].through());
-    }
+    facts.heard(slot, heard, lateAtThePlaceOf(row).forFacts());
     return switch (lookup.query()) {
       case Query.Events events -> copyEvents(facts, slot, events, row, from, to);
       case Query.States _ -> copyStates(facts, slot, row, to);

@@ -14,6 +14,7 @@ import obligo.logic.Evaluator;
 import obligo.logic.Facts;
 import obligo.logic.Forecast;
 import obligo.logic.Formula;
+import obligo.logic.LateNodes;
 import obligo.logic.Occurrence;
 import obligo.logic.Residual;
 import obligo.model.Epochs;
@@ -141,10 +142,10 @@ final class PlannedJudge {
   private void answer(Lookup lookup, long tick) {
     List<Integer> members = members(lookup.place());
     long furthest = members.stream().mapToLong(node -> through(node, tick)).max().orElseThrow();
-    facts.heard(lookup.slot(), furthest);
-    members.stream()
-        .filter(node -> through(node, tick) < furthest)
-        .forEach(node -> facts.late(lookup.slot(), node, through(node, tick)));
+    facts.heard(
+        lookup.slot(),
+        furthest,
+        LateNodes.of(members.stream().map(node -> new LateNodes.Late(node, through(node, tick)))));
 
     for (int node : lookup.isWorthAsking(trigger.event()) ? members : List.<Integer>of()) {
       long epoch = tick - lags[node];

@@ -11,15 +11,16 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.LongUnaryOperator;
 import obligo.model.Epochs;
+import obligo.planner.Lookup;
 import obligo.protocol.Frontier;
 import obligo.protocol.InstanceId;
 import obligo.state.Tables;
 
 /**
  * The instances to judge again once a source has answered through an epoch. A node's wait in one
- * <b>lane</b> of the {@link DeadlineTable}. A share has one for all its members. Where a rule
- * counts nodes, any one may decide it, so there are lanes for the foremost member and for each
- * other too.
+ * <b>lane</b> of the {@link DeadlineTable}. A share has one for all its members. Where a rule tells
+ * nodes apart, any one may decide it, so there are lanes for the foremost member and for each other
+ * too.
  */
 final class Deadlines {
   private static final int FOREMOST = -1;
@@ -36,10 +37,13 @@ final class Deadlines {
     table = new DeadlineTable(tables);
   }
 
-  /** {@code next} gives the epoch to wait for, from the last that a node has answered for. */
-  void add(AskedSource source, boolean countsNodes, LongUnaryOperator next, InstanceId id) {
+  /**
+   * Waits for each node by itself, unless the lookup can gain nothing before the last has answered.
+   * {@code next} gives the epoch to wait for, from the last that a node has answered for.
+   */
+  void add(AskedSource source, Lookup lookup, LongUnaryOperator next, InstanceId id) {
     Frontier through = source.heard().cursor().through();
-    if (!countsNodes || through.nodes() == 1) {
+    if (lookup.waitsForAllNodesAlike() || through.nodes() == 1) {
       add(source.number(), through.least(), next.applyAsLong(through.least()), id);
     } else if (next.applyAsLong(through.least()) > through.most()) {
       add(source, FOREMOST, through.most(), next.applyAsLong(through.least()), id);

@@ -25,7 +25,6 @@ import obligo.logic.Formula;
 import obligo.model.Epochs;
 import obligo.model.Evidence;
 import obligo.model.Verdict;
-import obligo.planner.Need;
 import obligo.planner.RulePlan;
 import obligo.protocol.InstanceId;
 import obligo.verdicts.pending.Decisions;
@@ -267,8 +266,7 @@ final class Judge {
           && !each.isLike(last)) {
         last = each;
         // One that the cursor does not include is judged when it does.
-        deadlines.add(
-            each.source(), each.lookup().need().compareTo(Need.NODES) >= 0, next, instance.id);
+        deadlines.add(each.source(), each.lookup(), next, instance.id);
       }
     }
   }

@@ -12,6 +12,7 @@ import obligo.engine.durable.rows.DurableContext;
 import obligo.engine.durable.rows.Source;
 import obligo.engine.owner.AskedBatch;
 import obligo.logic.Facts;
+import obligo.logic.LateNodes;
 import obligo.model.Epochs;
 import obligo.planner.Lookup;
 import obligo.planner.Need;
@@ -29,7 +30,9 @@ final class StoredFacts {
   record Awaited(StoredInstance row, Lookup lookup, AskedSource source, long to) {
     /** Whether it would set the same deadlines. */
     boolean isLike(@Nullable Awaited other) {
-      return other != null && source.equals(other.source) && lookup.need() == other.lookup.need();
+      return other != null
+          && source.equals(other.source)
+          && lookup.waitsForAllNodesAlike() == other.lookup.waitsForAllNodesAlike();
     }
   }
 
@@ -199,12 +202,12 @@ final class StoredFacts {
                   : AskedSources.through(place, source, row.id));
       furthest = Math.max(furthest, Math.min(to, known.getLast().most()));
     }
-    facts.heard(slot, furthest);
+    List<LateNodes.Late> late = new ArrayList<>(0);
     for (int at = 0; at < place.size(); at++) {
       AskedSource source = place.get(at);
       Frontier own = source.heard().through(row.id);
       if (source.offsetOfNodes() == 0) {
-        addLate(slot, source.nodes(), known.get(at), furthest);
+        addLate(late, source.nodes(), known.get(at), furthest);
       } else if (early == null && lookup.need() != Need.ANY) {
         ofKeepers.put(slot, List.of(place.getFirst().heard().through(row.id), own));
       }
@@ -216,15 +219,17 @@ final class StoredFacts {
         isNeverAsked |= source.heard().isNeverAsked(row.id);
       }
     }
+    facts.heard(slot, furthest, late.isEmpty() ? LateNodes.NONE : LateNodes.of(late.stream()));
     if (early != null) {
       addGaps(lookup, slot, early.gaps(), early.through());
     }
   }
 
-  private void addLate(int slot, int[] nodes, Frontier through, long furthest) {
+  private static void addLate(
+      List<LateNodes.Late> late, int[] nodes, Frontier through, long furthest) {
     for (int at = 0; through.least() < furthest && at < nodes.length; at++) {
       if (through.at(nodes[at]) < furthest) {
-        facts.late(slot, nodes[at], through.at(nodes[at]));
+        late.add(new LateNodes.Late(nodes[at], through.at(nodes[at])));
       }
     }
   }
