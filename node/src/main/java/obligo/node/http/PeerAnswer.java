@@ -6,13 +6,15 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Another process's answer, whose body is not read until there is memory for it. */
-record PeerAnswer(int status, long length, InputStream body) implements AutoCloseable {
+record PeerAnswer(int status, Map<String, String> headers, long length, InputStream body)
+    implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PeerAnswer.class);
   private static final int MOST_BYTES = 1 << 30;
 
@@ -22,7 +24,7 @@ record PeerAnswer(int status, long length, InputStream body) implements AutoClos
   }
 
   private static PeerAnswer empty(int status) {
-    return new PeerAnswer(status, 2, new ByteArrayInputStream("{}".getBytes(UTF_8)));
+    return new PeerAnswer(status, Map.of(), 2, new ByteArrayInputStream("{}".getBytes(UTF_8)));
   }
 
   /** Waits for the status and the headers. */
@@ -31,7 +33,8 @@ record PeerAnswer(int status, long length, InputStream body) implements AutoClos
     InputStream body = status == 200 ? connection.getInputStream() : connection.getErrorStream();
     return body == null
         ? empty(status)
-        : new PeerAnswer(status, connection.getContentLengthLong(), body);
+        : new PeerAnswer(
+            status, PassedHeaders.ofTheAnswer(connection), connection.getContentLengthLong(), body);
   }
 
   /**
@@ -65,6 +68,7 @@ record PeerAnswer(int status, long length, InputStream body) implements AutoClos
         read(request::countAnswer)
             .orElseThrow(() -> Problem.unavailable("the answer was cut short; ask again"));
     String type = status == 200 ? "application/json" : "application/problem+json";
+    headers.forEach(request::setHeader);
     request.prepare(status, type, bytes).send();
   }
 

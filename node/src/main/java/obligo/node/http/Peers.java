@@ -186,11 +186,8 @@ final class Peers {
       connection.setRequestProperty(RELAY, self);
       if (request.method().equals("POST")) {
         connection.setDoOutput(true);
-        connection.setRequestProperty(
-            "Content-Type", request.header("Content-Type").orElse("application/json"));
-        request
-            .header(EventPosts.KEY)
-            .ifPresent(key -> connection.setRequestProperty(EventPosts.KEY, key));
+        connection.setRequestProperty("Content-Type", "application/json");
+        PassedHeaders.copy(request, connection);
         byte[] start = Arrays.copyOf(body, Math.min(body.length, BODY_START_BYTES));
         connection.setRequestProperty(BODY_START, Base64.getEncoder().encodeToString(start));
         sendOnce(connection, body, silenceMs);

@@ -15,6 +15,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import obligo.node.security.Grant;
 import obligo.node.security.Tokens;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Request implements AutoCloseable {
   private static final String BEARER = "Bearer ";
+  private static final Pattern NOT_ASCII = Pattern.compile("[\\x80-\\xff]");
 
   /** A larger answer counts as memory of its request until the client has read it. */
   private static final int SMALL_ANSWER_BYTES = 64 << 10;
@@ -54,11 +57,16 @@ final class Request implements AutoCloseable {
 
   private static URI parse(String target) {
     try {
-      return new URI(target);
+      return new URI(NOT_ASCII.matcher(target).replaceAll(Request::escaped));
     } catch (URISyntaxException e) {
       throw Problem.badRequest(
           "the URL is malformed at index " + e.getIndex() + ": " + e.getReason());
     }
+  }
+
+  /** Netty reads each byte as one character. Escaped, it is read as UTF-8 and can be passed on. */
+  private static String escaped(MatchResult oneByte) {
+    return "%%%02X".formatted((int) oneByte.group().charAt(0));
   }
 
   String method() {
@@ -79,7 +87,7 @@ final class Request implements AutoCloseable {
   }
 
   Optional<String> header(String name) {
-    return Optional.ofNullable(head.headers().get(name));
+    return PassedHeaders.valueIn(head.headers(), name);
   }
 
   /** Whether another process has passed it on, so that it must go no further. */

@@ -75,7 +75,7 @@ final class Schemas {
   /** Answers {@code GET /v1/schema}. */
   void show(Request request) throws IOException {
     boolean confirm = "true".equals(request.parameters().get("confirm"));
-    Readers readers = confirm ? confirmed(request) : heardOf();
+    Readers readers = confirm ? confirmed(!request.relayed(), request.token()) : heardOf();
     if (readers.fingerprint().equals(request.parameters().get("unless"))) {
       request.send(204, "application/json", "");
     } else {
@@ -203,8 +203,13 @@ final class Schemas {
     return told;
   }
 
+  /** A request that was passed on may ask too, since it is only the question that goes further. */
   private Readers confirmed(Request request) {
-    return askTheControlLog(!request.relayed(), request.token())
+    return confirmed(true, request.token());
+  }
+
+  private Readers confirmed(boolean mayPassOn, String token) {
+    return askTheControlLog(mayPassOn, token)
         .orElseThrow(
             () ->
                 Problem.unavailable(
