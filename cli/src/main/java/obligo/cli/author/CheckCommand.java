@@ -127,10 +127,8 @@ public final class CheckCommand implements Subcommand {
     Settings settings = Settings.DEFAULT;
     if (deploymentFile != null) {
       Deployment deployment = DeploymentFile.read(deploymentFile);
-      deployment.requireNodesOf(workload);
-      floorplan = Floorplan.of(deployment);
+      floorplan = Floorplan.of(deployment, workload);
       settings = deployment.settings();
-
     } else {
       floorplan = Floorplan.of(workload);
     }

@@ -1,9 +1,14 @@
 package obligo.cli.traffic;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import obligo.language.WorkloadFolder;
+import obligo.model.BadInput;
 import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.node.deployment.Deployment;
@@ -39,6 +44,35 @@ public record Floorplan(Deployment deployment, Layout layout, Sites sites) {
 
   public static Floorplan of(List<Placement.Home> homes, List<Machine> machines) {
     return of(Placement.plan("rules", homes, machines, Settings.DEFAULT, PortPlan.counting()));
+  }
+
+  /**
+   * A folder's nodes where a cluster has them, whether it began with them or has added them. They
+   * are numbered as in the folder, which no longer lists those that were retired.
+   */
+  public static Floorplan of(Deployment cluster, WorkloadFolder folder) {
+    Map<String, Deployment.Node> placed = new HashMap<>();
+    Stream.concat(cluster.nodes().stream(), cluster.addedNodes().stream())
+        .forEach(node -> placed.put(node.name(), node));
+    List<Deployment.Node> nodes = new ArrayList<>();
+    for (String name : folder.topology().nodes()) {
+      Deployment.Node node = placed.get(name);
+      if (node == null) {
+        throw new BadInput(
+            "the deployment has no node %s, which %s lists. Add the node first, or leave --deployment out"
+                .formatted(name, folder.path().resolve("topology.json")));
+      }
+      nodes.add(node);
+    }
+    return of(
+        new Deployment(
+            cluster.rules(),
+            cluster.secrets(),
+            cluster.digestSecret(),
+            cluster.settings(),
+            cluster.processes(),
+            nodes,
+            cluster.partitions()));
   }
 
   public static Floorplan of(Deployment deployment) {
