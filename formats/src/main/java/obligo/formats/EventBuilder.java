@@ -27,9 +27,12 @@ public final class EventBuilder {
   public record Digits(String text) {
     private static final int LONGEST = 1000;
 
-    private static final Pattern PLAIN = Pattern.compile("-?[0-9]+(\\.[0-9]+)?");
+    private static final Pattern PLAIN = Pattern.compile("-?[0-9]+(\\.[0-9]+)?(E[-+][0-9])?");
 
-    /** The digits of an int or a decimal with no exponent; any other text as it is. */
+    /**
+     * The digits of an int or a decimal; any other text as it is. An exponent may have one digit,
+     * as in the exact 7E+2. A spreadsheet writes two, and has then rounded the number.
+     */
     public static Object ifPlain(String text) {
       return PLAIN.matcher(text).matches() ? new Digits(text) : text;
     }

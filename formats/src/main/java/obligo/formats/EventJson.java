@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.BiConsumer;
@@ -249,10 +250,21 @@ public final class EventJson {
   public static @Nullable Object valueOfText(Field field, @Nullable String text) {
     if (text == null || (text.isEmpty() && field.isOptional())) {
       return null;
-    } else if (field.type() == FieldType.BOOL && text.matches("(?i)true|false")) {
-      return Boolean.valueOf(text);
+    } else if (field.type() == FieldType.BOOL) {
+      return boolOrText(text);
     }
     return field.type() == FieldType.INT ? EventBuilder.Digits.ifPlain(text) : text;
+  }
+
+  /**
+   * The {@code Boolean} that a text spells, as PostgreSQL does with one letter, or else the text.
+   */
+  public static Object boolOrText(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "true", "t" -> true;
+      case "false", "f" -> false;
+      default -> text;
+    };
   }
 
   /**

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
+import obligo.formats.EventJson;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonPointer;
 
@@ -38,12 +40,20 @@ public record EventMapping(
    * @param mayBeAbsent whether it also holds if the value is missing or null
    */
   public record Condition(Place place, List<Object> anyOf, boolean mayBeAbsent) {
+    private static final Pattern NUMBER =
+        Pattern.compile("[-+]?([0-9]{1,40}(\\.[0-9]{0,40})?|\\.[0-9]{1,40})([eE][-+]?[0-9]{1,3})?");
+
+    /** These may mean true or false, or something else. */
+    private static final Pattern PERHAPS_TRUE = Pattern.compile("(?i)1|y|yes|on");
+
+    private static final Pattern PERHAPS_FALSE = Pattern.compile("(?i)0|n|no|off");
+
     /** A table has only texts, so a value counts by how it is written. */
     boolean holdsFor(@Nullable Object value) {
       if (value == null) {
         return mayBeAbsent;
       }
-      String text = value instanceof Boolean bool ? bool.toString() : RecordValues.textOf(value);
+      String text = textOf(value);
       for (Object wanted : anyOf) {
         if (text != null && isWrittenAs(wanted, text)) {
           return true;
@@ -52,22 +62,43 @@ public record EventMapping(
       return false;
     }
 
-    /** Whether it would hold but for the case of letters, or for spaces at either end. */
-    boolean nearlyHoldsFor(String text) {
+    /**
+     * Whether it would hold but for the case of letters, spaces at either end, or another way to
+     * write true, false or null.
+     */
+    boolean nearlyHoldsFor(@Nullable Object value) {
+      String padded = textOf(value);
+      if (padded == null) {
+        return false;
+      }
+      String text = RecordValues.unpadded(padded);
       for (Object wanted : anyOf) {
-        if (wanted instanceof String its && its.equalsIgnoreCase(text.strip())) {
+        if (isNearly(wanted, text)) {
           return true;
         }
       }
-      return false;
+      return mayBeAbsent && text.equalsIgnoreCase("null");
+    }
+
+    static @Nullable String textOf(@Nullable Object value) {
+      return value instanceof Boolean bool ? bool.toString() : RecordValues.textOf(value);
+    }
+
+    private static boolean isNearly(Object wanted, String text) {
+      return switch (wanted) {
+        case String its -> RecordValues.unpadded(its).equalsIgnoreCase(text);
+        case Boolean bool ->
+            isWrittenAs(bool, text)
+                || (bool ? PERHAPS_TRUE : PERHAPS_FALSE).matcher(text).matches();
+        default -> isWrittenAs(wanted, text);
+      };
     }
 
     private static boolean isWrittenAs(Object wanted, String text) {
       return switch (wanted) {
         case BigDecimal number ->
-            Timestamps.isNumber(text.startsWith("-") ? text.substring(1) : text)
-                && number.compareTo(new BigDecimal(text)) == 0;
-        case Boolean bool -> text.equalsIgnoreCase(bool.toString());
+            NUMBER.matcher(text).matches() && number.compareTo(new BigDecimal(text)) == 0;
+        case Boolean bool -> bool.equals(EventJson.boolOrText(text));
         default -> text.equals(wanted);
       };
     }

@@ -51,6 +51,10 @@ final class JsonRecords implements RecordReader {
     return in.streamReadContext().pathAsPointer().toString();
   }
 
+  static BadInput givenTwice(String path) {
+    return new BadInput(path + " is given twice");
+  }
+
   /** A flaw in the syntax is always thrown, since nothing after it can be trusted. */
   @Override
   public @Nullable SourceRecord next() {
@@ -75,6 +79,9 @@ final class JsonRecords implements RecordReader {
     }
     if (token == null) {
       return List.of();
+    } else if (token == JsonToken.VALUE_NULL) {
+      // A dump of a topic has this for a message with no value.
+      return List.of(SourceRecord.nothingAt(SourceRecord.NO_TIME));
     } else if (token != JsonToken.START_OBJECT) {
       return bad(new BadInput("a record must be a JSON object"), null, null);
     }

@@ -18,6 +18,11 @@ import tools.jackson.core.JsonToken;
 record JsonTree(Object root) implements RecordValues {
   private static final Object NULL = new Object();
 
+  /**
+   * Stands for the values of a member that is given twice, which is a flaw only if it is needed.
+   */
+  private record Twice(String path) {}
+
   /** Which parts of a value to keep. It is not changed once all pointers have been added. */
   static final class Wanted {
     private final Map<String, Wanted> members = new HashMap<>();
@@ -80,7 +85,7 @@ record JsonTree(Object root) implements RecordValues {
         if (member == null) {
           in.skipChildren();
         } else if (kept.put(name, member.value(in)) != null) {
-          throw new BadInput(JsonRecords.pathOf(in) + " is given twice");
+          kept.put(name, new Twice(JsonRecords.pathOf(in)));
         }
       }
       return kept;
@@ -143,6 +148,9 @@ record JsonTree(Object root) implements RecordValues {
         throw new BadInput("%s leads through a value that is no object".formatted(pointer));
       } else {
         value = null;
+      }
+      if (value instanceof Twice(String path)) {
+        throw JsonRecords.givenTwice(path);
       }
     }
     return value == NULL ? null : value;

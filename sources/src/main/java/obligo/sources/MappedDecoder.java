@@ -1,6 +1,7 @@
 package obligo.sources;
 
 import java.util.List;
+import obligo.model.BadInput;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonPointer;
@@ -44,6 +45,11 @@ final class MappedDecoder implements JsonRecords.Decoder {
   }
 
   private @Nullable String textAt(@Nullable JsonPointer pointer) {
-    return last == null || pointer == null ? null : RecordValues.textOf(last.at(pointer));
+    try {
+      return last == null || pointer == null ? null : RecordValues.textOf(last.at(pointer));
+    } catch (BadInput _) {
+      // It is given twice, so it is not known.
+      return null;
+    }
   }
 }

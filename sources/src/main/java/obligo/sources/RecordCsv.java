@@ -118,7 +118,7 @@ public final class RecordCsv implements RecordReader {
         requireWholeLastRow();
         break;
       }
-      row = withoutByteOrderMark(next.getFields());
+      row = next.getFields();
       line = next.getStartingLineNumber();
       if (row.stream().anyMatch(this::holdsLaterRows) || readsAsSeveralRows()) {
         throw new BadInput(
@@ -129,16 +129,6 @@ public final class RecordCsv implements RecordReader {
       }
     }
     return false;
-  }
-
-  /** Each of several joined exports may begin with one, which hides a quote from the parser. */
-  private static List<String> withoutByteOrderMark(List<String> cells) {
-    if (!cells.getFirst().startsWith("\ufeff")) {
-      return cells;
-    }
-    List<String> plain = new ArrayList<>(cells);
-    plain.set(0, cells.getFirst().substring(1).replaceFirst("^\"(.*)\"$", "$1"));
-    return plain;
   }
 
   private boolean isRowBlank() {
@@ -232,6 +222,18 @@ public final class RecordCsv implements RecordReader {
       requireColumn(pointer);
       String cell = part(pointer);
       return cell == null || cell.isEmpty() ? null : cell;
+    }
+
+    /** An empty cell may stand for an empty text or for null, and a cell may be padded. */
+    @Override
+    public @Nullable Object forCondition(EventMapping.Condition condition) {
+      JsonPointer pointer = condition.place().pointer();
+      requireColumn(pointer);
+      String cell = cell(nameOf(pointer));
+      if (cell == null || condition.holdsFor(cell)) {
+        return cell;
+      }
+      return cell.isBlank() && condition.mayBeAbsent() ? null : cell.strip();
     }
 
     @Override

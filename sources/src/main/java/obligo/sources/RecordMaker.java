@@ -121,6 +121,10 @@ public final class RecordMaker {
     return Optional.ofNullable(declared.get(name)).map(Declared::type);
   }
 
+  boolean mayNeedAnId(@Nullable String type) {
+    return type == null || spellings.containsKey(type);
+  }
+
   EventJson events() {
     return events;
   }
@@ -179,10 +183,10 @@ public final class RecordMaker {
 
   /** If it has a good time, it still shows how far its writer has come. */
   SourceRecord passedOver(String type, Parts parts, long nowMs) {
-    String spelling = spellings.get(type);
+    String spelling = spellings.get(RecordValues.unpadded(type));
     if (spelling != null) {
       throw new BadInput(
-          "the type %s differs from %s only in case. Spell them alike; or, if they are two types, declare both"
+          "the type %s differs from %s only in case or spaces. Spell them alike; or, if they are two types, declare both"
               .formatted(Json.quote(type), Json.quote(spelling)));
     }
     // No rule reads it, so a bad time is no reason to refuse the records beside it.

@@ -89,36 +89,46 @@ final class RecordMapper {
     return events.all();
   }
 
-  /** A record that only nearly fits is bad, lest its event count as absent. */
+  /**
+   * A record that only nearly fits, or that may fit, is bad, lest its event count as absent. One
+   * condition that plainly fails settles it, wherever that is listed.
+   */
   private boolean fits(Entry entry, RecordValues values, boolean isElement) {
-    String nearMiss = null;
+    BadInput doubt = null;
     for (Condition condition : entry.mapping.when()) {
-      Place place = condition.place();
-      if (place.isInElement() != isElement) {
-        continue;
-      }
-      Object value = values.at(place.pointer());
-      if (!condition.holdsFor(value)) {
-        if (!(value instanceof String text)
-            || !condition.nearlyHoldsFor(text)
-            || isListed(place, text)) {
+      try {
+        if (condition.place().isInElement() == isElement && !holds(condition, entry, values)) {
           return false;
         }
-        nearMiss = "%s at %s".formatted(Json.quote(text), place.pointer());
+      } catch (BadInput flaw) {
+        doubt = flaw;
       }
     }
-    if (nearMiss != null) {
-      throw new BadInput(
-          "%s differs only in case or spaces from what \"when\" asks for %s. List it there too; or, if it means something else, give it an entry of its own"
-              .formatted(nearMiss, entry.mapping.type()));
+    if (doubt != null) {
+      throw doubt;
     }
     return true;
   }
 
-  private boolean isListed(Place place, String text) {
+  private boolean holds(Condition condition, Entry entry, RecordValues values) {
+    Object value = values.forCondition(condition);
+    if (condition.holdsFor(value)) {
+      return true;
+    } else if (!condition.nearlyHoldsFor(value) || isListed(condition.place(), value)) {
+      return false;
+    }
+    throw new BadInput(
+        "%s at %s differs only in case or spaces, or in how it is written, from what \"when\" asks for %s. List it there too; or, if it means something else, give it an entry of its own"
+            .formatted(
+                Json.quote(String.valueOf(Condition.textOf(value))),
+                condition.place().pointer(),
+                entry.mapping.type()));
+  }
+
+  private boolean isListed(Place place, @Nullable Object value) {
     return entries.stream()
         .flatMap(entry -> entry.mapping.when().stream())
-        .anyMatch(it -> it.place().equals(place) && it.anyOf().contains(text));
+        .anyMatch(it -> it.place().equals(place) && it.holdsFor(value));
   }
 
   /** Those of one record. */
@@ -126,6 +136,10 @@ final class RecordMapper {
     private final RecordValues record;
     private final long nowMs;
     private final RecordMaker.Parts parts;
+
+    /** It is read for the first event, since a record that is passed over needs none. */
+    private final List<@Nullable String> id = new ArrayList<>(shape.idPointers().size());
+
     private final List<SourceRecord> made = new ArrayList<>(2);
     private final int[] countsByType = new int[entries.size()];
     private long bytes;
@@ -133,8 +147,6 @@ final class RecordMapper {
     Events(RecordValues record, long nowMs) {
       this.record = record;
       this.nowMs = nowMs;
-      List<@Nullable String> id = new ArrayList<>(shape.idPointers().size());
-      shape.idPointers().forEach(pointer -> id.add(textAt(pointer)));
       parts = new RecordMaker.Parts(null, textAt(shape.time()), id, textAt(shape.node()));
     }
 
@@ -143,6 +155,9 @@ final class RecordMapper {
     }
 
     void add(Entry entry, RecordValues element) {
+      if (made.isEmpty()) {
+        shape.idPointers().forEach(pointer -> id.add(textAt(pointer)));
+      }
       SourceRecord event =
           maker.make(
               new RecordMaker.Parts(entry.mapping.type(), parts.time(), parts.id(), parts.node()),

@@ -14,11 +14,23 @@ interface RecordValues {
   /** Null if there is none, or it is null. */
   @Nullable Object at(JsonPointer pointer);
 
+  /** The same, in the form in which that condition is to judge it. */
+  default @Nullable Object forCondition(EventMapping.Condition condition) {
+    return at(condition.place().pointer());
+  }
+
   /** The same, in the form in which {@link EventBuilder#set} takes it for that field. */
   @Nullable Object forField(JsonPointer pointer, Field field);
 
   /** Empty if the list is missing or null. */
   List<RecordValues> elements(JsonPointer pointer);
+
+  /**
+   * Without the spaces at either end, of which {@link String#strip} leaves those that never break.
+   */
+  static String unpadded(String text) {
+    return text.replace('\u00a0', ' ').strip();
+  }
 
   /** That of a string or a number. Otherwise null. */
   static @Nullable String textOf(@Nullable Object value) {

@@ -51,6 +51,9 @@ final class Timestamps {
           .toFormatter(Locale.ROOT)
           .withResolverStyle(ResolverStyle.STRICT);
 
+  /** Other names of zones are ambiguous. */
+  private static final Pattern UTC = Pattern.compile("( ?\\+00:?00)? ?(UTC|GMT)$");
+
   private static final Pattern NUMBER =
       Pattern.compile("[0-9]{1,20}(\\.[0-9]{1,20})?([eE]\\+?[0-9]{1,2})?");
 
@@ -138,7 +141,8 @@ final class Timestamps {
 
   private long anyIso(String text) {
     try {
-      TemporalAccessor parsed = ISO_8601.parse(text.replace(',', '.'));
+      TemporalAccessor parsed =
+          ISO_8601.parse(UTC.matcher(text.replace(',', '.')).replaceFirst("Z"));
       LocalDateTime local = LocalDateTime.from(parsed);
       ZoneOffset stated = parsed.query(TemporalQueries.offset());
       OffsetDateTime time = local.atOffset(stated != null ? stated : offsetAt(local, text));

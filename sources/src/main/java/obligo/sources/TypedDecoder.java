@@ -89,6 +89,9 @@ final class TypedDecoder implements JsonRecords.Decoder {
   private final long nowMs;
   private final @Nullable String[] found;
 
+  /** The paths of the parts that are given twice. The rest of their record is still read. */
+  private final @Nullable String[] twice;
+
   /** Null unless fields tell records apart. No field is added during a file. */
   private final @Nullable MemberDigester members;
 
@@ -121,11 +124,13 @@ final class TypedDecoder implements JsonRecords.Decoder {
     this.text = text;
     this.nowMs = nowMs;
     found = new String[ID + maker.shape().idPointers().size()];
+    twice = new String[found.length];
   }
 
   @Override
   public List<SourceRecord> decode() {
     Arrays.fill(found, null);
+    Arrays.fill(twice, null);
     recordsBehind++;
     draft = null;
     hasGivenUp = false;
@@ -134,6 +139,7 @@ final class TypedDecoder implements JsonRecords.Decoder {
       members.beginRecord();
     }
     findParts(plan.root, OptionalInt.empty());
+    requirePartsOnce();
     return List.of(
         maker.make(
             new RecordMaker.Parts(
@@ -144,6 +150,16 @@ final class TypedDecoder implements JsonRecords.Decoder {
             this::event,
             members,
             nowMs));
+  }
+
+  /** A record that is passed over needs no id. */
+  private void requirePartsOnce() {
+    for (int part = 0; part < twice.length; part++) {
+      String path = twice[part];
+      if (path != null && (part < ID || maker.mayNeedAnId(found[TYPE]))) {
+        throw JsonRecords.givenTwice(path);
+      }
+    }
   }
 
   private Event event(EventType type) {
@@ -241,10 +257,9 @@ final class TypedDecoder implements JsonRecords.Decoder {
     } else if (token == JsonToken.VALUE_STRING || token.isNumeric()) {
       for (int part : step.parts) {
         if (found[part] != null) {
-          found[part] = null;
-          throw new BadInput(JsonRecords.pathOf(ahead) + " is given twice");
+          twice[part] = JsonRecords.pathOf(ahead);
         }
-        found[part] = ahead.getString();
+        found[part] = twice[part] == null ? ahead.getString() : null;
       }
     }
   }
@@ -261,7 +276,7 @@ final class TypedDecoder implements JsonRecords.Decoder {
         } else if (event == null) {
           event = readFields(behind, type, rest.tail());
         } else {
-          throw new BadInput(JsonRecords.pathOf(behind) + " is given twice");
+          throw JsonRecords.givenTwice(JsonRecords.pathOf(behind));
         }
       }
     } else if (behind.currentToken() != JsonToken.VALUE_NULL) {

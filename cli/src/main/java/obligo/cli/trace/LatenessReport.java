@@ -20,13 +20,18 @@ final class LatenessReport {
   private final List<RecordFile> files;
   private final Set<String> undeclared = new LinkedHashSet<>();
   private final Set<String> neverGiven = new LinkedHashSet<>();
+  private final long coveredFrom;
+  private final long coveredBefore;
   private RecordCounts counts = RecordCounts.NONE;
   private long leftOut;
   private long outOfOrder;
   private long tooLate;
   private long worstMs;
 
-  LatenessReport(Source source, List<RecordFile> files) {
+  /** All its writers' files cover all its nodes from one epoch up to another. */
+  LatenessReport(Source source, List<RecordFile> files, long coveredFrom, long coveredBefore) {
+    this.coveredFrom = coveredFrom;
+    this.coveredBefore = coveredBefore;
     this.source = source;
     this.files = files;
     source.shape().events().forEach(entry -> neverGiven.add(entry.type()));
@@ -43,6 +48,7 @@ final class LatenessReport {
     if (source.shape().isMapped()) {
       neverGiven.remove(record.type());
     } else if (record.event() == null
+        && !record.type().isEmpty()
         && !record.restates()
         && record.flaw() == null
         && undeclared.size() < MOST_TYPES) {
@@ -61,6 +67,10 @@ final class LatenessReport {
     worstMs = Math.max(worstMs, ms);
   }
 
+  private Instant startOf(long epoch) {
+    return Instant.ofEpochMilli(source.times().startMs(epoch));
+  }
+
   String text() {
     String summary =
         "%s: %s from %s to %s, %,d repeated, %,d passed over%s%n"
@@ -74,6 +84,11 @@ final class LatenessReport {
                 counts.repeated(),
                 counts.passedOver(),
                 leftOut == 0 ? "" : ", " + leftOut + " left out as before the first epoch");
+    summary +=
+        coveredFrom < coveredBefore
+            ? "  covered from %s to %s; at other times its events are unknown%n"
+                .formatted(startOf(coveredFrom), startOf(coveredBefore))
+            : "  no whole epoch is covered for every writer and node, so some events are unknown throughout\n";
     if (!undeclared.isEmpty()) {
       summary +=
           "  passed over, since the rules declare no such events: %s%s%n"

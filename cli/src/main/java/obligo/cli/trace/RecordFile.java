@@ -153,8 +153,8 @@ record RecordFile(
         .max(Comparator.comparingInt(String::length));
   }
 
-  /** Its name, without the number or the date of a rotated log. */
-  String stem() {
-    return writer().replaceFirst(ROTATION, "");
+  /** What it shares with the files that it is rotated with: its writer, or else its name's stem. */
+  String seriesAmong(List<String> writers) {
+    return writerAmong(writers).orElseGet(() -> writer().replaceFirst(ROTATION, ""));
   }
 }

@@ -61,7 +61,7 @@ final class SourceTrace implements AutoCloseable {
     this.firstWhole = covered.firstWhole();
     this.firstEpoch = covered.offset().firstEpoch();
     for (int node : source.nodes()) {
-      gapsFromByNode.put(node, covered.endOf(node, source.timing().writers(), files));
+      gapsFromByNode.put(node, covered.endOf(node));
     }
     this.endEpoch =
         files.stream()
@@ -88,23 +88,44 @@ final class SourceTrace implements AutoCloseable {
             Comparator.comparingInt(
                     (RecordFile file) ->
                         file.writerAmong(writers).map(writers::indexOf).orElse(writers.size()))
-                .thenComparing(file -> file.writerAmong(writers).orElseGet(file::stem))
+                .thenComparing(file -> file.seriesAmong(writers))
                 .thenComparingLong(RecordFile::earliestMs)
                 .thenComparingLong(RecordFile::latestMs))
         .forEachOrdered(file -> cursors.add(new Cursor(file, cursors.size())));
     unfinished.addAll(cursors);
     sorter = new RecordSorter(times, schema);
-    report = new LatenessReport(source, files);
+    report =
+        new LatenessReport(source, files, firstWhole, Collections.min(gapsFromByNode.values()));
     files.stream()
-        .flatMap(
-            file ->
-                file
-                    .bad()
-                    .spans(Math.max(file.disorderMs(), source.timing().latenessMs()))
-                    .stream())
+        .filter(file -> file.bad().count() > 0)
+        .flatMap(file -> spansOfBadLines(file, files))
         .sorted(Comparator.comparingLong(BadLines.Span::fromMs))
         .forEachOrdered(
             span -> addGap(times.epochAt(span.fromMs()), times.epochAt(span.untilMs()) + 1));
+  }
+
+  /** Beyond a file's edge, the neighbour of a bad line is in the same writer's rotated file. */
+  private Stream<BadLines.Span> spansOfBadLines(RecordFile file, List<RecordFile> files) {
+    List<String> writers = source.timing().writers();
+    String series = file.seriesAmong(writers);
+    List<RecordFile> others =
+        files.stream()
+            .filter(it -> !it.path().equals(file.path()) && it.seriesAmong(writers).equals(series))
+            .toList();
+    long marginMs = Math.max(file.disorderMs(), source.timing().latenessMs());
+    return file.bad()
+        .spans(
+            others.stream()
+                .filter(it -> it.earliestMs() < file.earliestMs())
+                .mapToLong(RecordFile::latestMs)
+                .filter(ms -> ms <= file.earliestMs() + marginMs)
+                .max(),
+            others.stream()
+                .filter(it -> it.latestMs() > file.latestMs())
+                .mapToLong(RecordFile::earliestMs)
+                .filter(ms -> ms >= file.latestMs() - marginMs)
+                .min(),
+            marginMs);
   }
 
   /** None may begin before the last one. */

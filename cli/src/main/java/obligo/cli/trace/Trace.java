@@ -51,9 +51,9 @@ public final class Trace implements AutoCloseable {
     long earliest = times.epochAt(all.stream().mapToLong(RecordFile::earliestMs).min().orElse(0));
     offset = asked.firstEpoch() == 0 ? new EpochOffset(earliest, asked.hasPast()) : asked;
     requireNoEmptyYear(all, RecordFile.monthOf(times.startMs(offset.firstEpoch())));
-    var covered = new CoveredEpochs(all, times, offset);
     files.forEach(
         (source, own) -> {
+          var covered = new CoveredEpochs(own, source.timing().writers(), times, offset);
           var trace = new SourceTrace(source, vocabulary.schema(), own, covered);
           for (int node : source.nodes()) {
             if (byNode.put(node, trace) != null) {

@@ -97,7 +97,7 @@ class ExportedFilesTest {
   void onlyAFileInANodesFolderIsOneWriters(String file, String verdict) throws IOException {
     settings = "'writers': ['bank', 'standby']";
     table("till", "type,n,ts", "sale,1,@00Z", "tick,,@05Z");
-    table(file, "type,n,ts", "tick,,@05Z");
+    table(file, "type,n,ts", "tick,,@00Z", "tick,,@05Z");
     assertThat(verdicts()).containsExactly(verdict);
   }
 

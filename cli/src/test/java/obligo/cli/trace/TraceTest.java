@@ -12,8 +12,11 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import obligo.cli.author.BacktestCommand;
 import obligo.formats.Json;
@@ -25,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TraceTest {
   private static final long NOON_MS = 1_896_091_200_000L;
@@ -47,7 +51,7 @@ class TraceTest {
   @Test
   void lateAndRepeatedRecordsOfSeveralFilesGiveTheVerdictsOfTheSortedOnes() throws IOException {
     var sales = List.of(new StringBuilder(), new StringBuilder());
-    var payments = new StringBuilder("\ufeffn;type;ts\r\n");
+    var payments = new StringBuilder("\ufeffn;type;ts\r\n;tick;" + NOON_MS + "\r\n");
     for (int slot = 0; slot < 20_000; slot++) {
       // Every fiftieth comes 8 s late, and every hundredth comes on time too.
       for (int n :
@@ -82,18 +86,76 @@ class TraceTest {
   }
 
   @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      value = {"'any' | broken", "['w'] | undecided"})
-  void silenceAfterAFilesEndIsAbsenceOnlyWhereTheClockSeals(String writers, String verdict)
-      throws IOException {
+  @ValueSource(strings = {"'any'", "['w']"})
+  void theTimeAfterAndBeforeANodesFilesIsUnknown(String writers) throws IOException {
     write("sources.json", "{'sources': [{" + SOURCE + ", 'writers': " + writers + "}]}");
     write(
         "trace/till.csv",
         "Type, N, TS\nsale, 1, %d\ntick, , %d".formatted(NOON_MS, NOON_MS + 5000));
-    write("trace/bank.jsonl", line("tick", 0, 0));
+    write("trace/bank.jsonl", line("tick", 0, 0) + line("tick", 0, 500));
+    assertThat(backtest()).containsExactly("0.0 undecided");
+    write("trace/bank.jsonl", line("tick", 0, 500) + line("tick", 0, 5000));
+    assertThat(backtest()).containsExactly("0.0 undecided");
+    assertThat(report).contains("covered from 2030-01-31T12:00:00.500Z to 2030-01-31T12:00:05Z");
+    hasPast = false;
+    assertThat(backtest()).containsExactly("0.0 broken");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, broken", "500, undecided"})
+  void aNodeIsCoveredOnlyFromWhereItsLastWriterBegins(long fromMs, String verdict)
+      throws IOException {
+    write("sources.json", "{'sources': [{" + SOURCE + ", 'writers': ['a', 'b']}]}");
+    write("trace/till.jsonl", line("sale", 1, 0) + line("tick", 0, 5000));
+    write("trace/bank/a.jsonl", ticks(0, 5000));
+    write("trace/bank/b.jsonl", ticks(fromMs, 5000));
     assertThat(backtest()).containsExactly("0.0 " + verdict);
+  }
+
+  /** The bad line may be of any time between 20 s and 30 s, where the files a and b meet. */
+  @ParameterizedTest
+  @CsvSource({
+    "0 20 ?, 30 50",
+    "0 20, ? 30 50",
+    "0 20 ? 30 40, 41 50",
+  })
+  void aBadLineAtTheEdgeOfARotatedFileLeavesAGapUpToTheNext(String older, String newer)
+      throws IOException {
+    writeBadLines(older, newer);
+    assertThat(backtest()).containsExactly("100.0 broken", "250.0 undecided", "450.0 broken");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0 20, 50 40 30 ?", "0 20, 50 ? 22", "0 20 50, 40 30 ?", "? 20 15, 30 50"})
+  void aBadLineOfAFileThatHasItsNewestFirstLeavesAGapWhereItMayBelong(String one, String other)
+      throws IOException {
+    writeBadLines(one, other);
+    assertThat(backtest()).contains("250.0 undecided");
+  }
+
+  /** Each of the bank's files is given as the seconds of its ticks, with ? for a cut line. */
+  private void writeBadLines(String rotated, String current) throws IOException {
+    write("sources.json", "{'sources': [{" + SOURCE + ", 'writers': 'any', 'bad': 'gap'}]}");
+    write(
+        "trace/till.jsonl",
+        line("sale", 1, 10_000) + line("sale", 2, 25_000) + line("sale", 3, 45_000));
+    for (var file : Map.of("log.1", rotated, "log", current).entrySet()) {
+      write(
+          "trace/bank/" + file.getKey() + ".jsonl",
+          Stream.of(file.getValue().split(" "))
+              .map(it -> it.equals("?") ? "{'type': 'pa\n" : ticks(1000 * Long.parseLong(it)))
+              .collect(Collectors.joining()));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"refuse", "gap"})
+  void joinedLogsMayEachBeginWithAByteOrderMarkAndHaveNulls(String bad) throws IOException {
+    write(
+        "sources.json", "{'sources': [{" + SOURCE + ", 'writers': 'any', 'bad': '" + bad + "'}]}");
+    write("trace/till.jsonl", line("sale", 1, 0) + "null\n" + line("sale", 2, 0));
+    write("trace/bank.jsonl", "\ufeff" + ticks(0) + "\ufeff" + line("paid", 1, 9) + ticks(5000));
+    assertThat(backtest()).containsExactlyInAnyOrder("0.0 met", "0.1 broken");
   }
 
   @Test
@@ -112,6 +174,7 @@ class TraceTest {
     write(
         "trace/bank.csv",
         header
+            + "tick,,,,2030-01-31 21:00:00\ntick,,,,2030-01-31 21:00:05\n"
             + "payment,TRUE,1,1,2030-01-31 21:00:00.5\n"
             + header
             + "payment,FALSE,2,2,2030-01-31 21:00:00.6\n");
@@ -137,6 +200,7 @@ class TraceTest {
     write(
         "trace/bank." + ending,
         (ending.equals("csv") ? "type,n,ts\n" : "")
+            + form.formatted("tick", "", NOON_MS)
             + form.formatted("paid", "x", NOON_MS + 10_500)
             + form.formatted("tick", "", NOON_MS + 25_000)
             + form.formatted("paid", "x", "yesterday")
@@ -251,6 +315,8 @@ class TraceTest {
           sum;by/12.50;\\N | 2030-01-31T12:00:00Z                | 0.0 broken
           sum;by/12.50     | 2030-01-31T12:00:00Z                | 0.0 broken
           sum;by/12.50;ann | 2030-01-31T12:00:00,250000000+00:00 | 2.0 met
+          sum;by/7E+2;ann  | 2030-01-31 12:00:01.25 UTC          | 12.0 met
+          sum;by/0E-8;ann  | 2030-01-31 12:00:01 +0000 UTC       | 10.0 met
           sum;by/12.50;ann | 20300131T120001Z                    | 10.0 met
           sum;by/12.50;ann | 20300131T130001.5+0100              | 15.0 met
           """)
@@ -330,8 +396,8 @@ class TraceTest {
   void aRotatedFileCoversOnlyItsOwnWriter(String name, String verdict) throws IOException {
     write("sources.json", "{'sources': [{" + SOURCE + ", 'writers': ['a', 'b']}]}");
     write("trace/till.jsonl", line("sale", 1, 0) + line("tick", 0, 5000));
-    write("trace/bank/a.jsonl", line("tick", 0, 5000));
-    write("trace/bank/b.jsonl", line("tick", 0, 200));
+    write("trace/bank/a.jsonl", ticks(0, 5000));
+    write("trace/bank/b.jsonl", ticks(0, 200));
     write("trace/bank/" + name + ".jsonl", line("tick", 0, 4000));
     assertThat(backtest()).containsExactly("0.0 " + verdict);
   }
@@ -354,11 +420,11 @@ class TraceTest {
   void aNodeIsCompleteOnlyAsFarAsItsSlowestWriter() throws IOException {
     write("sources.json", "{'sources': [{" + SOURCE + ", 'writers': ['a', 'b']}]}");
     write("trace/till.jsonl", line("sale", 1, 0) + line("tick", 0, 5000));
-    write("trace/bank/a.jsonl", line("tick", 0, 5000));
+    write("trace/bank/a.jsonl", ticks(0, 5000));
     assertThat(backtest()).containsExactly("0.0 undecided");
-    write("trace/bank/b.jsonl", line("tick", 0, 200));
+    write("trace/bank/b.jsonl", ticks(0, 200));
     assertThat(backtest()).containsExactly("0.0 undecided");
-    write("trace/bank/b.jsonl", line("tick", 0, 5000));
+    write("trace/bank/b.jsonl", ticks(0, 5000));
     assertThat(backtest()).containsExactly("0.0 broken");
   }
 
@@ -366,7 +432,7 @@ class TraceTest {
   @CsvSource({"1050, undecided", "1099, broken"})
   void anEpochInWhichTheFilesEndIsAGap(long endMs, String verdict) throws IOException {
     write("trace/till.jsonl", line("sale", 1, 0));
-    write("trace/bank.jsonl", line("tick", 0, endMs));
+    write("trace/bank.jsonl", ticks(0, endMs));
     assertThat(backtest()).containsExactly("0.0 " + verdict);
   }
 
@@ -382,7 +448,7 @@ class TraceTest {
     this.hasPast = hasPast;
     write("rules.obl", Files.readString(folder.resolve("rules.obl")).replace("eventually", "once"));
     write("trace/till.jsonl", line("sale", 1, 1000) + line("tick", 0, 5000));
-    write("trace/bank.jsonl", line(first, 1, startMs));
+    write("trace/bank.jsonl", line(first, 1, startMs) + ticks(5000));
     assertThat(backtest()).containsExactly("10.0 " + verdict);
   }
 
@@ -403,6 +469,12 @@ class TraceTest {
     write("trace/till/a.jsonl", line("sale", 1, 0));
     write("trace/bank/a.jsonl", line("paid", 1, 500));
     assertThat(backtest()).containsExactly("0.0 met");
+  }
+
+  private static String ticks(long... afterNoonMs) {
+    return LongStream.of(afterNoonMs)
+        .mapToObj(ms -> line("tick", 0, ms))
+        .collect(Collectors.joining());
   }
 
   private static String line(String type, int n, long afterNoonMs) {
