@@ -9,6 +9,8 @@ import http.client
 import json
 import logging
 import math
+import mmap
+import os
 import pathlib
 import re
 import ssl
@@ -81,7 +83,7 @@ class Client:
         query["last"] = "true" if last else None
         key = {"Idempotency-Key": str(uuid.uuid4())}
         deadline = time.monotonic() + self._patience
-        with self._in_order((node, writer), deadline):
+        with self._in_order((os.getpid(), node, writer), deadline):
             return self._ask(_path(node, "events"), query, body, deadline, **key)
 
     def _ask(self, path: str, query: dict, body: Optional[bytes], deadline: float, **headers: str) -> dict:
@@ -209,6 +211,7 @@ class _Write(NamedTuple):
     body: bytes
     at: datetime.datetime
     saved: concurrent.futures.Future
+    is_last: bool
 
 
 class WallClockWriter:
@@ -216,6 +219,7 @@ class WallClockWriter:
 
     A thread of its own posts the records, and says every `heartbeat` seconds that time has passed. Any time
     whose records it may have lost is a gap. `time_key` and `unit` are as the source's "time" and "unit".
+    Only the process that made it can use it, since a fork does not copy that thread.
     """
 
     def __init__(self, client: Client, node: str, name: str, time_key: str = "ts", unit: Optional[str] = None, heartbeat: float = 0.2):
@@ -230,6 +234,9 @@ class WallClockWriter:
         self._is_open = True
         self._failure: Optional[BaseException] = None
         self._has_posted = False
+        self._pid = os.getpid()
+        # Forked processes share this byte, and set it when they have had to refuse a record.
+        self._fork_has_lost = mmap.mmap(-1, 1)
         # Records up to this time may be lost. Nobody knows what an earlier run had yet to send.
         self._lost_until = self._writer.until and self._tick()
         self._save(b"", self._tick())
@@ -243,27 +250,38 @@ class WallClockWriter:
         self.close()
 
     def write(self, *records: dict) -> concurrent.futures.Future:
-        """Gives the records one time. The future completes once they are saved, or with `Refused`.
+        """Gives the records the time of this call. The future completes once they are saved, or with `Refused`.
 
-        It waits while 64 MiB are unsaved.
+        Once it has taken them, it waits while 64 MiB are unsaved.
         """
+        if os.getpid() != self._pid:
+            self._fork_has_lost[0] = 1
+            raise _forked()
         with self._changed:
-            self._changed.wait_for(lambda: self._waiting_bytes < _BUFFER_BYTES or not self._is_open)
             if not self._is_open:
                 raise self._failure or ValueError("the writer is closed")
             at = self._tick()
             stamp = {self._time_key: self._spelling(at)}
             try:
-                return self._add(_lines({**record, **stamp} for record in records), at)
-            except Exception:
+                saved = self._add(_lines({**record, **stamp} for record in records), at)
+            except BaseException:
                 self._lose(at)
                 raise
+            # A callback or a handler of the log may write on the one thread that makes room.
+            if threading.current_thread() is not self._thread:
+                self._changed.wait_for(lambda: self._waiting_bytes < _BUFFER_BYTES or not self._is_open)
+            return saved
 
-    def close(self) -> None:
-        """Waits until all is saved, or raises `Unavailable` after the client's patience."""
+    def close(self, last: bool = False) -> None:
+        """Waits until all is saved, or raises `Unavailable` after the client's patience.
+
+        `last` ends this name for good, so that the node stops waiting for it, and no gap is left.
+        """
+        if os.getpid() != self._pid:
+            raise _forked()
         with self._changed:
             if self._is_open:
-                self._add(b"", self._tick())
+                self._add(b"", self._tick(), last)
             self._is_open = False
             self._changed.notify_all()
         self._thread.join(min(self._writer._client._patience, threading.TIMEOUT_MAX))
@@ -282,10 +300,10 @@ class WallClockWriter:
             return at
         return decimal.Decimal(f"{(at - _UNIX_EPOCH) // _MICROSECOND}e{_DIGITS_BELOW_MICROSECONDS[self._unit]}")
 
-    def _add(self, body: bytes, at: datetime.datetime) -> concurrent.futures.Future:
+    def _add(self, body: bytes, at: datetime.datetime, is_last: bool = False) -> concurrent.futures.Future:
         saved: concurrent.futures.Future = concurrent.futures.Future()
         saved.set_running_or_notify_cancel()
-        self._waiting.append(_Write(body, at, saved))
+        self._waiting.append(_Write(body, at, saved, is_last))
         self._waiting_bytes += len(body)
         self._changed.notify_all()
         return saved
@@ -314,6 +332,9 @@ class WallClockWriter:
         with self._changed:
             if not self._changed.wait_for(lambda: self._waiting or not self._is_open, self._heartbeat):
                 self._add(b"", self._tick())
+            if self._fork_has_lost[0]:
+                self._fork_has_lost[0] = 0
+                self._lose(self._tick())
             writes, size = [], 0
             while self._waiting and size < _POST_BYTES:
                 writes.append(self._waiting.popleft())
@@ -324,9 +345,17 @@ class WallClockWriter:
 
     def _send(self, writes: list) -> None:
         """A refused post is halved until the write at fault is alone, so that the others are saved."""
+        lost_until = self._lost_until
+        if lost_until is not None and self._is_in_a_gap():
+            # A post's gap lasts to its `until`, and would undo a restatement before that.
+            ending = sum(write.at <= lost_until for write in writes) + 1
+            if ending < len(writes):
+                self._send(writes[:ending])
+                self._send(writes[ending:])
+                return
         body = b"".join(write.body for write in writes)
         try:
-            self._save(body, writes[-1].at)
+            self._save(body, writes[-1].at, writes[-1].is_last)
         except Refused as refusal:
             is_in_turn = refusal.status == 409 and refusal.problem.get("next") == self._writer._next and not refusal.problem.get("ended")
             if not body or not (refusal.status in (400, 413) or is_in_turn):
@@ -342,11 +371,14 @@ class WallClockWriter:
         for write in writes:
             write.saved.set_result(None)
 
-    def _save(self, body: bytes, until: datetime.datetime) -> None:
+    def _is_in_a_gap(self) -> bool:
+        return self._lost_until is not None and (self._writer.until or _UNIX_EPOCH) <= self._lost_until
+
+    def _save(self, body: bytes, until: datetime.datetime, last: bool = False) -> None:
         writer = self._writer
         while True:
             try:
-                writer._post(body, until, gap=self._lost_until is not None and (writer.until or until) <= self._lost_until)
+                writer._post(body, until, self._is_in_a_gap(), last)
                 self._has_posted = True
                 return
             except Refused as refusal:
@@ -356,6 +388,10 @@ class WallClockWriter:
                     raise
                 writer._stand_at(refusal.problem)
                 self._lose(until)
+
+
+def _forked() -> RuntimeError:
+    return RuntimeError("this writer was made before a fork. Each process must make its own, with a name of its own")
 
 
 def _now() -> datetime.datetime:

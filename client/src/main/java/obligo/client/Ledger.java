@@ -12,6 +12,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import obligo.client.Backlog.Entry;
 import obligo.formats.BatchBytes;
@@ -222,7 +223,13 @@ public final class Ledger implements AutoCloseable {
   }
 
   /** Ends the current epoch, and every one up to {@code through}, with no more events. */
-  public synchronized CompletableFuture<Position> endThrough(long through, Batch.End end) {
+  public CompletableFuture<Position> endThrough(long through, Batch.End end) {
+    return endThrough(through, end, this::send);
+  }
+
+  /** The same, where each batch is given to {@link #send} or to {@link #enqueue}. */
+  synchronized CompletableFuture<Position> endThrough(
+      long through, Batch.End end, Function<Batch, CompletableFuture<Position>> sender) {
     if (end == Batch.End.MORE || through > Epochs.MAX) {
       throw new BadInput("epochs end with a seal or a gap, and the last is " + Epochs.MAX);
     }
@@ -230,7 +237,7 @@ public final class Ledger implements AutoCloseable {
     Position reached = position();
     CompletableFuture<Position> last = backlog.allSaved().thenApply(unused -> reached);
     for (Batch batch : empty(reached, through, end)) {
-      last = send(batch);
+      last = sender.apply(batch);
     }
     return last;
   }
@@ -260,10 +267,30 @@ public final class Ledger implements AutoCloseable {
 
   /** Sends what this ledger has encoded, as {@link #send(Batch)} does. */
   public CompletableFuture<Position> send(Encoded batch) {
+    return send(batch, options.bufferBytes());
+  }
+
+  /** Sends a batch even if the buffer is full. The caller must then {@link #awaitRoom}. */
+  CompletableFuture<Position> enqueue(Batch batch) {
+    return send(encode(batch), Long.MAX_VALUE);
+  }
+
+  /** Waits while the buffer is overfull. If the ledger has stopped, the next batch will say why. */
+  synchronized void awaitRoom() {
+    while (failure == null && backlog.waitingBytes() > options.bufferBytes()) {
+      try {
+        wait();
+      } catch (InterruptedException e) {
+        throw Unavailable.interrupted();
+      }
+    }
+  }
+
+  private CompletableFuture<Position> send(Encoded batch, long roomBytes) {
     Entry entry = batch.entryAfter(lastEmptyRestate);
     synchronized (this) {
       await(
-          () -> backlog.isEmpty() || backlog.waitingBytes() + entry.cost() <= options.bufferBytes(),
+          () -> backlog.isEmpty() || backlog.waitingBytes() + entry.cost() <= roomBytes,
           Seeker.FOREVER);
       if (entry.start().isAfter(position)) {
         throw new BadInput(

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * and its events are saved meanwhile as usual. If it misses a whole epoch, because it was paused or
  * the clock stepped forward, it declares a gap, as it does after a restart. While the clock is
  * further ahead than its {@link ClockBounds} allow, it ends no epoch and refuses events.
+ *
+ * <p>Nobody waits for room in the buffer with this object's lock, or before the event has its
+ * epoch. So an outage moves no event, and each thread overfills the buffer by one call at most.
  */
 public final class WallClockLedger implements AutoCloseable {
   private static final int MAX_BATCH_EVENTS = 10_000;
@@ -139,7 +142,7 @@ public final class WallClockLedger implements AutoCloseable {
    *
    * <p>While clocks differ by no more than {@link ClockBounds#skew}, what any ledger records after
    * this has returned is never in an earlier epoch. For that it waits, if the epoch has only just
-   * begun.
+   * begun. It also waits while the buffer is full, but the event has its epoch by then.
    *
    * @throws Unavailable if the ledger is closed, or its clock has leapt ahead
    */
@@ -159,6 +162,7 @@ public final class WallClockLedger implements AutoCloseable {
     if (wait.compareTo(Duration.ZERO) > 0) {
       ticker.sleep(wait);
     }
+    ledger.awaitRoom();
     return result;
   }
 
@@ -168,6 +172,7 @@ public final class WallClockLedger implements AutoCloseable {
    * records those changes, read the states, and complete the restatement before releasing it.
    */
   public Restatement beginRestatement() {
+    ledger.awaitRoom();
     long open;
     synchronized (this) {
       var unused = catchUp();
@@ -184,6 +189,12 @@ public final class WallClockLedger implements AutoCloseable {
    * meanwhile keeps its epoch, and the future then fails with {@link Unavailable}.
    */
   public CompletableFuture<Position> restate(List<Event> turningOn) {
+    CompletableFuture<Position> result = restateOnceAnEpochBegins(turningOn);
+    ledger.awaitRoom();
+    return result;
+  }
+
+  private CompletableFuture<Position> restateOnceAnEpochBegins(List<Event> turningOn) {
     var mine = new WaitingRestatement(List.copyOf(turningOn), new CompletableFuture<>());
     long open;
     synchronized (this) {
@@ -269,6 +280,7 @@ public final class WallClockLedger implements AutoCloseable {
   private void keepTime() {
     try {
       while (tick()) {
+        ledger.awaitRoom();
         LockSupport.parkNanos(untilNextTick().toNanos());
       }
     } catch (BadInput | Unavailable stopped) {
@@ -399,7 +411,7 @@ public final class WallClockLedger implements AutoCloseable {
       send(Batch.End.GAP);
     }
     if (ledger.position().epoch() < present) {
-      var unused = ledger.endThrough(present - 1, Batch.End.GAP);
+      var unused = ledger.endThrough(present - 1, Batch.End.GAP, ledger::enqueue);
     }
     missedPart = true;
     needsRestate = true;
@@ -410,7 +422,7 @@ public final class WallClockLedger implements AutoCloseable {
     Batch batch = new Batch(at.epoch(), at.offset(), events, end, at.epoch(), restated, false);
     CompletableFuture<Position> promised = saved;
     try {
-      forward(ledger.send(batch), promised);
+      forward(ledger.enqueue(batch), promised);
     } catch (RuntimeException e) {
       // These events are lost, so this ledger must never seal their epoch.
       ledger.abort();

@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import obligo.client.WallClockLedger.Timetable;
 import obligo.formats.BatchBytes;
 import obligo.formats.BatchRequest;
@@ -48,6 +50,30 @@ class WallClockLedgerTest {
     }
     assertThat(saved())
         .containsExactly("0 SEAL [0, 99]", "1 SEAL [100]", "2 SEAL []", "3 SEAL []", "4 GAP []");
+  }
+
+  @Test
+  void anEventThatWaitsForRoomKeepsTheEpochOfItsCall() throws InterruptedException {
+    var options = Ledger.Options.DEFAULT.withBufferBytes(1);
+    try (var ledger = startAt(-1, Ledger.open(StubProcess.endpoints(node), "r0", options))) {
+      node.behave(exchange -> exchange.sendResponseHeaders(503, -1));
+      recordAt(ledger, 50);
+      List<Thread> callers = new ArrayList<>();
+      for (long millis : new long[] {150, 250, 260, 350}) {
+        Thread caller = Thread.ofPlatform().start(() -> recordAt(ledger, millis));
+        callers.add(caller);
+        while (!waitsInTheLedger(caller)) {
+          Thread.onSpinWait();
+        }
+      }
+      nowMillis = 850;
+      node.behave(journal);
+      for (Thread caller : callers) {
+        caller.join();
+      }
+    }
+    assertThat(saved())
+        .startsWith("0 SEAL [50]", "1 SEAL [150]", "2 SEAL [250, 260]", "3 GAP [350]");
   }
 
   @Test
@@ -401,6 +427,13 @@ class WallClockLedgerTest {
       recordAt(ledger, 20);
     }
     assertThat(saved()).containsExactly("0 GAP [10, 20]");
+  }
+
+  /** Or it has returned. A thread may also wait for a moment elsewhere, as for a class to load. */
+  private static boolean waitsInTheLedger(Thread thread) {
+    return !thread.isAlive()
+        || Stream.of(thread.getStackTrace())
+            .anyMatch(frame -> frame.getMethodName().startsWith("await"));
   }
 
   private Ledger open() {

@@ -93,6 +93,89 @@ class PythonWritersTest {
   }
 
   @Test
+  void aRecordThatWaitsForRoomKeepsTheTimeOfItsCall() throws IOException {
+    String program =
+        """
+        obligo._BUFFER_BYTES = 1
+        saved, save, held_up, outage = [], Process.do_POST, threading.Event(), threading.Event()
+        def held(self):
+            held_up.set()
+            outage.wait()
+            save(self)
+        lines = obligo._lines
+        def noting(records):
+            saved.extend(records)
+            return lines(saved[-1:])
+        obligo._lines = noting
+        with obligo.WallClockWriter(client, "a", "w", heartbeat=100) as writer:
+            Process.do_POST = held
+            writer.write({})
+            held_up.wait()
+            callers = [threading.Thread(target=writer.write, args=[{}]) for _ in range(3)]
+            for each in callers:
+                each.start()
+            while len(writer._changed._waiters) < sum(it.is_alive() for it in callers):
+                pass
+            mended = obligo._now()
+            outage.set()
+            for each in callers:
+                each.join()
+        print([it["ts"] <= mended for it in saved])
+        """;
+    assertThat(PythonClientTest.outputOf(NODE + program)).endsWith("[True, True, True, True]");
+  }
+
+  @Test
+  void aForkedProcessIsRefusedAndItsRecordsTimeIsAGap() throws IOException {
+    String program =
+        """
+        import os, sys, warnings
+        warnings.simplefilter("ignore")
+        with obligo.WallClockWriter(client, "a", "w", heartbeat=100) as writer:
+            sys.stdout.flush()
+            if not os.fork():
+                try:
+                    writer.write({})
+                except RuntimeError as refusal:
+                    print(str(refusal).partition(".")[0], flush=True)
+                os._exit(0)
+            os.wait()
+            writer.write({}).result()
+        """;
+    assertThat(PythonClientTest.outputOf(NODE + program))
+        .startsWith("1 0 False", "this writer was made before a fork", "2 1 True");
+  }
+
+  @Test
+  void aGapEndsWithTheFirstWriteAfterTheLoss() throws IOException {
+    String program =
+        """
+        with obligo.WallClockWriter(client, "a", "w", heartbeat=100) as writer:
+            with writer._changed:  # so that all would go in one post
+                try:
+                    writer.write({(): "no JSON"})
+                except TypeError:
+                    saved = [writer.write({}) for _ in range(3)]
+            saved[-1].result()
+        """;
+    assertThat(PythonClientTest.outputOf(NODE + program))
+        .containsExactly("1 0 False", "2 1 True", "3 2 False", "4 0 False");
+  }
+
+  @Test
+  void aWriterCanCloseForGood() throws IOException {
+    String program =
+        """
+        with obligo.WallClockWriter(client, "a", "w", heartbeat=100) as writer:
+            save = Process.do_POST
+            Process.do_POST = lambda self: (print("last=true" in self.path), save(self))
+            writer.close(last=True)
+        """;
+    assertThat(PythonClientTest.outputOf(NODE + program))
+        .containsExactly("1 0 False", "True", "2 0 False");
+  }
+
+  @Test
   void aWriterStopsOnceAnotherProgramHasTakenItsName() throws IOException {
     String program =
         """
