@@ -11,6 +11,6 @@ record Alert(
     Map<String, String> labels, Map<String, String> annotations, long startsMs, long endsMs) {
 
   Alert endingAt(long atMs) {
-    return new Alert(labels, annotations, Math.min(startsMs, atMs), atMs);
+    return new Alert(labels, annotations, startsMs, atMs);
   }
 }

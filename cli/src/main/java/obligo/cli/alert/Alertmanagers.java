@@ -25,6 +25,9 @@ import tools.jackson.core.JsonGenerator;
 final class Alertmanagers implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+  /** An alert has a few KiB at most, and a proxy often takes no more than a MiB. */
+  private static final int MOST_IN_A_POST = 200;
+
   private final InstantSource clock;
 
   /**
@@ -52,7 +55,7 @@ final class Alertmanagers implements AutoCloseable {
 
   /** Returns once at least one replica has taken the alerts. */
   void send(List<Alert> alerts) throws IOException {
-    var answers = urls.stream().map(url -> post(url, alerts)).toList();
+    var answers = urls.stream().map(url -> postInParts(url, alerts)).toList();
     List<String> failures = answers.stream().flatMap(answer -> answer.join().stream()).toList();
     if (failures.size() == urls.size()) {
       throw new IOException(String.join("; ", failures));
@@ -60,6 +63,16 @@ final class Alertmanagers implements AutoCloseable {
   }
 
   /** Gives what went wrong, if anything did. */
+  private CompletableFuture<Optional<String>> postInParts(URI url, List<Alert> alerts) {
+    int count = Math.min(alerts.size(), MOST_IN_A_POST);
+    return post(url, alerts.subList(0, count))
+        .thenCompose(
+            failure ->
+                failure.isPresent() || count == alerts.size()
+                    ? CompletableFuture.completedFuture(failure)
+                    : postInParts(url, alerts.subList(count, alerts.size())));
+  }
+
   private CompletableFuture<Optional<String>> post(URI url, List<Alert> alerts) {
     long leadMs = leadsMs.getOrDefault(url, 0L);
     return postOnce(url, alerts)
@@ -121,7 +134,9 @@ final class Alertmanagers implements AutoCloseable {
     if (alert.annotations().containsKey(Episode.LINK)) {
       out.writeStringProperty("generatorURL", alert.annotations().get(Episode.LINK));
     }
-    out.writeStringProperty("startsAt", Instant.ofEpochMilli(alert.startsMs() + leadMs).toString());
+    // The clock may have been set back since, and an alert that ends before it starts is refused.
+    long startsMs = Math.min(alert.startsMs(), Math.min(clock.millis(), alert.endsMs()));
+    out.writeStringProperty("startsAt", Instant.ofEpochMilli(startsMs + leadMs).toString());
     out.writeStringProperty("endsAt", Instant.ofEpochMilli(alert.endsMs() + leadMs).toString());
     out.writeEndObject();
   }

@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param latest a line for each of the last few, newest first
  * @param endsMs absent until Alertmanager has heard of them all, so that none expires unheard
  * @param newest the query that names its newest instance. Cursor files of version 1 lack it
+ * @param first the same of the break that names its alert. Alertmanager may still think that it has
+ *     told of an alert that has ended, so no later break may come under that alert's labels. It is
+ *     absent from when the alert may have ended until the next break
+ * @param lapsesMs the last end that Alertmanager has taken, until that has passed
  */
 record Episode(
     String rule,
@@ -27,15 +31,26 @@ record Episode(
     List<String> latest,
     long startsMs,
     @Nullable Long endsMs,
-    @Nullable String newest) {
+    @Nullable String newest,
+    @Nullable String first,
+    @Nullable Long lapsesMs) {
   /** The annotation with the address of the newest one's story. */
   static final String LINK = "link";
 
   private static final int LINES = 3;
 
   static Episode of(LoggedVerdict verdict, long nowMs) {
+    String query = query(verdict);
     return new Episode(
-        verdict.rule(), verdict.version(), 1, List.of(line(verdict)), nowMs, null, query(verdict));
+        verdict.rule(),
+        verdict.version(),
+        1,
+        List.of(line(verdict)),
+        nowMs,
+        null,
+        query,
+        query,
+        null);
   }
 
   Episode followedBy(Episode next) {
@@ -46,11 +61,29 @@ record Episode(
         Stream.concat(next.latest.stream(), latest.stream()).limit(LINES).toList(),
         startsMs,
         null,
-        next.newest);
+        next.newest,
+        first != null ? first : next.first,
+        lapsesMs);
   }
 
   Episode endingAt(@Nullable Long atMs) {
-    return new Episode(rule, version, broken, latest, startsMs, atMs, newest);
+    return new Episode(
+        rule,
+        version,
+        broken,
+        latest,
+        startsMs,
+        atMs,
+        newest,
+        first,
+        atMs != null ? atMs : lapsesMs);
+  }
+
+  /** It loses its name once its alert may have ended. */
+  Episode at(long nowMs) {
+    return lapsesMs == null || lapsesMs > nowMs
+        ? this
+        : new Episode(rule, version, broken, latest, startsMs, endsMs, newest, null, null);
   }
 
   boolean unheard() {
@@ -66,6 +99,10 @@ record Episode(
     Map<String, String> labels = new HashMap<>(entry.labels());
     labels.put("alertname", "ObligoRuleBroken");
     labels.put("rule", rule);
+    String named = first != null ? first : newest;
+    if (named != null) {
+      labels.put("first_break", named);
+    }
     Map<String, String> annotations =
         new HashMap<>(
             Map.of(

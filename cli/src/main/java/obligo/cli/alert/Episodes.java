@@ -30,7 +30,7 @@ final class Episodes {
     byRule.merge(
         verdict.rule(),
         Episode.of(verdict, nowMs),
-        (old, next) -> old.over(nowMs) ? next : old.followedBy(next));
+        (old, next) -> old.over(nowMs) ? next : old.at(nowMs).followedBy(next));
     cursor = verdict.cursor();
   }
 
@@ -50,7 +50,7 @@ final class Episodes {
     byRule.values().removeIf(episode -> !episode.unheard());
   }
 
-  /** Alertmanager has taken these. One that has grown since then is still unheard. */
+  /** Alertmanager has taken these. One that has changed since then is still unheard. */
   synchronized void heard(List<Episode> sent, long endsMs) {
     sent.stream()
         .filter(Episode::unheard)
@@ -72,7 +72,8 @@ final class Episodes {
   }
 
   private void noteAnySilence(long nowMs) {
-    if (nowMs - answeredMs > LONGEST_SILENCE_MS) {
+    // An end that was reckoned before the clock was set back is as wrong as that clock.
+    if (Math.abs(nowMs - answeredMs) > LONGEST_SILENCE_MS) {
       lostContact();
     }
   }
@@ -81,6 +82,7 @@ final class Episodes {
   synchronized Bookmark bookmark(long nowMs) {
     noteAnySilence(nowMs);
     byRule.values().removeIf(episode -> episode.over(nowMs));
+    byRule.replaceAll((_, episode) -> episode.at(nowMs));
     return new Bookmark(cursor == null ? null : cursor.toString(), List.copyOf(byRule.values()));
   }
 }

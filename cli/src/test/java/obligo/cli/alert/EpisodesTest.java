@@ -16,10 +16,13 @@ import obligo.formats.Cursor;
 import obligo.formats.LogPosition;
 import obligo.model.BadInput;
 import obligo.model.Verdict;
+import obligo.node.watch.RuleCatalog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class EpisodesTest {
+  private static final RuleCatalog.Entry ENTRY = new RuleCatalog.Entry("r", "", Map.of(), false);
+
   private final Episodes episodes = new Episodes(new Bookmark(null, List.of()));
 
   @Test
@@ -69,6 +72,44 @@ class EpisodesTest {
     assertThat(episodes.bookmark(100).episodes())
         .singleElement()
         .matches(episode -> episode.broken() == 1 && episode.startsMs() == 100);
+  }
+
+  @Test
+  void noBreakComesUnderTheLabelsOfAnAlertThatHasEnded() {
+    episodes.add(broken(1), 0);
+    Map<String, String> first = deliverAt(episodes, 0);
+    episodes.add(broken(2), 50);
+    assertThat(deliverAt(episodes, 50)).isEqualTo(first);
+
+    episodes.add(broken(3), 150);
+    assertThat(deliverAt(episodes, 150)).isNotEqualTo(first);
+  }
+
+  @Test
+  void norIfItEndedWhileTheAlerterWasAwayAndIsSentAgain() {
+    episodes.add(broken(1), 0);
+    Map<String, String> first = deliverAt(episodes, 0);
+    var restarted = new Episodes(episodes.bookmark(1));
+    Map<String, String> again = deliverAt(restarted, 3_600_000);
+
+    restarted.add(broken(2), 3_600_001);
+    assertThat(deliverAt(restarted, 3_600_001)).isNotIn(first, again);
+  }
+
+  @Test
+  void anEndIsReckonedAgainOnceTheClockIsSetBack() {
+    episodes.add(broken(1), 3_600_000);
+    var _ = deliverAt(episodes, 3_600_000);
+
+    assertThat(episodes.bookmark(1).episodes()).singleElement().matches(Episode::unheard);
+  }
+
+  /** Gives the labels of the one alert, which lasts for 100 ms. */
+  private static Map<String, String> deliverAt(Episodes episodes, long nowMs) {
+    List<Episode> due = episodes.bookmark(nowMs).episodes();
+    episodes.answered(nowMs);
+    episodes.heard(due, nowMs + 100);
+    return due.getFirst().alert(ENTRY, nowMs + 100, "").labels();
   }
 
   @Test

@@ -19,7 +19,17 @@ class GoldenBookmarkTest {
     var bookmark =
         new Bookmark(
             "a cursor",
-            List.of(new Episode("r", 2, 30, List.of("why"), 400, 500L, "rule=r&epoch=3")));
+            List.of(
+                new Episode(
+                    "r",
+                    2,
+                    30,
+                    List.of("why"),
+                    400,
+                    500L,
+                    "rule=r&epoch=3",
+                    "rule=r&epoch=2",
+                    500L)));
     bookmark.write(file);
 
     Golden.of(Format.ALERT_FILE.id()).pin("alerts.json", Files.readAllBytes(file));
@@ -27,7 +37,11 @@ class GoldenBookmarkTest {
 
     assertThat(
             Bookmark.read(Golden.DATA.resolve("alert-file.1/alerts.json")).orElseThrow().episodes())
-        .containsExactly(new Episode("r", 2, 30, List.of("why"), 400, 500L, null));
+        .containsExactly(new Episode("r", 2, 30, List.of("why"), 400, 500L, null, null, null));
+    assertThat(
+            Bookmark.read(Golden.DATA.resolve("alert-file.2/alerts.json")).orElseThrow().episodes())
+        .containsExactly(
+            new Episode("r", 2, 30, List.of("why"), 400, 500L, "rule=r&epoch=3", null, null));
 
     new Bookmark(99, null, List.of()).write(file);
     assertThatThrownBy(() -> Bookmark.read(file)).hasMessageContaining("version 99");

@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 
 class RuleLabelsTest {
   private static final int LASTS_MS = 10_000;
-  private static final Episode BROKEN = new Episode("paid", 2, 1, List.of(), 0, null, null);
+  private static final Episode BROKEN =
+      new Episode("paid", 2, 1, List.of(), 0, null, null, null, null);
 
   private final RuleLabels labels = new RuleLabels(this::catalog, Duration.ofMillis(LASTS_MS));
   private @Nullable String team = "sales";
