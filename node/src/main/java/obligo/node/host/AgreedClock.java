@@ -78,7 +78,7 @@ public final class AgreedClock {
   }
 
   /** The same, but where half the clocks say otherwise, the later of the two times. */
-  synchronized long laterMs() {
+  public synchronized long laterMs() {
     long nowMs = monotonicMs.getAsLong();
     List<Long> times = inOrder(ownMs.getAsLong(), reading -> nowMs + reading.leastOffsetMs);
     return Math.max(nowMs(), times.get(times.size() / 2));
@@ -103,6 +103,12 @@ public final class AgreedClock {
   synchronized Optional<String> complaint() {
     long own = ownMs.getAsLong();
     long aheadMs = own - agreedWith(own);
+    long behindMs = laterMs() - ownMs.getAsLong();
+    if (Math.abs(aheadMs) <= BOUND_MS && behindMs > BOUND_MS) {
+      return Optional.of(
+          "its clock is at least %d ms behind half of the clocks that it knows, and too few answer to tell which are right. Sources go by the earlier time. Mend the wrong clock"
+              .formatted(behindMs));
+    }
     return Math.abs(aheadMs) <= BOUND_MS
         ? Optional.empty()
         : Optional.of(

@@ -241,12 +241,13 @@ final class EventPosts {
                 request,
                 node,
                 settings,
-                json -> json.read(body, node, host.clock().nowMs(), request.memory()::reserve),
+                json -> json.read(body, node, host.clock().laterMs(), request.memory()::reserve),
                 RecordFormats::anyIsPassedOver,
                 (records, schema) -> {
                   SourceRecord.Id key = key(request, body, settings.source(), records).orElse(null);
                   LiveSource.Post post =
-                      query.post(records, key, arrival.arrivedMs(), host.clock().nowMs());
+                      query.post(records, key, arrival.arrivedMs(), host.clock().laterMs());
+                  DisputedClocks.requireTimely(post, settings.source(), host.clock());
                   return arrival.save(post, Tokens.fingerprint(request.token()), settings, schema);
                 });
       } catch (IOException | RuntimeException refusal) {

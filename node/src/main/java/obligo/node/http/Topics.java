@@ -61,7 +61,10 @@ record Topics(Host host, Leaders leaders, RecordFormats formats) {
                         it ->
                             it.namesAnUnknownNode()
                                 || it.given().stream().anyMatch(RecordFormats::anyIsPassedOver)),
-            (parts, schema) -> source.feed(post, parts, settings, schema));
+            (parts, schema) -> {
+              DisputedClocks.requireBlameless(parts, settings.source(), host.clock());
+              return source.feed(post, parts, settings, schema);
+            });
     answer(request, position);
   }
 

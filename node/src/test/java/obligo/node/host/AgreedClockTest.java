@@ -19,7 +19,7 @@ class AgreedClockTest {
     "1000, 9000, 1000, 1000, false",
     "100, 1000, 9000, 998, true",
     "9000, 1000, down, 1002, true",
-    "1000, 9000, down, 1000, false"
+    "1000, 9000, down, 1000, true"
   })
   void itGivesTheTimeThatMostHaveReached(
       long own, String one, String other, long agreed, boolean complains) {
