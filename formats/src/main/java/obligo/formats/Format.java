@@ -43,9 +43,10 @@ public enum Format {
    * writers' habits and tokens, and the machines' monotonic clocks. Version 11 says which late
    * events may repeat those of a lost journal, and in a position until when. From version 11 a
    * position may say which version of the rules its settings are from. From version 12 it may say
-   * how many types of events a change of the rules is about to declare.
+   * how many types of events a change of the rules is about to declare. Version 13 adds to a
+   * position the order of its writers, and the end of a gap to the nanosecond.
    */
-  JOURNAL(Scope.STORED, 'J', 2, 12),
+  JOURNAL(Scope.STORED, 'J', 2, 13),
 
   /**
    * What owners send to the verdict log, and the state machine's state in a snapshot. Records refer
@@ -119,8 +120,11 @@ public enum Format {
   /** Version 1 named no history. */
   CURSOR(Scope.EXTERNAL, 'c', 2),
 
-  /** The cursor file of {@code obligo alert}. Version 2 adds each rule's newest instance. */
-  ALERT_FILE(Scope.EXTERNAL, 'A', 1, 2),
+  /**
+   * The cursor file of {@code obligo alert}. Version 2 adds each rule's newest instance, and
+   * version 3 the one that names its alert.
+   */
+  ALERT_FILE(Scope.EXTERNAL, 'A', 1, 3),
 
   /** The manifest of a backup. The files that it lists are in the stored formats. */
   BACKUP(Scope.EXTERNAL, 'b', 1),
@@ -149,7 +153,7 @@ public enum Format {
    * Numbers the sets of formats that releases have written. A release opens a folder of its own
    * level or any earlier one, and refuses a later one.
    */
-  public static final int LEVEL = 11;
+  public static final int LEVEL = 12;
 
   /** The manifests of level 1 name no level. */
   private static final Pattern NAMED_LEVEL = Pattern.compile("level\\.(\\d{1,9}) ");

@@ -16,7 +16,7 @@ import obligo.model.EpochTimes;
  * retry, and then ends as a gap unless what was missing has come.
  *
  * <pre>
- * doubt = writer from until margin slack isGap count mark*
+ * doubt = writer from until margin slack (spare &lt;&lt; 1 | isGap) count mark*    no spare before version 13
  * </pre>
  */
 final class Doubts {
@@ -34,6 +34,7 @@ final class Doubts {
    * @param slackMs what is left of a hole is forgiven if it is no longer than this. 0 if it is none
    * @param isGap false for a hole that may well be a pause, unless an old post falls into it
    * @param marks of a refused post: see {@link RefusedPost#doubts}
+   * @param spareNs so much of its last millisecond is not in doubt
    */
   record Doubt(
       String writer,
@@ -42,7 +43,19 @@ final class Doubts {
       long marginMs,
       long slackMs,
       boolean isGap,
-      List<Long> marks) {
+      List<Long> marks,
+      long spareNs) {
+    Doubt(
+        String writer,
+        long fromMs,
+        long untilMs,
+        long marginMs,
+        long slackMs,
+        boolean isGap,
+        List<Long> marks) {
+      this(writer, fromMs, untilMs, marginMs, slackMs, isGap, marks, 0);
+    }
+
     Doubt(long fromMs, long untilMs, List<Long> marks) {
       this("", fromMs, untilMs, 0, 0, true, marks);
     }
@@ -55,6 +68,24 @@ final class Doubts {
       return untilMs + marginMs;
     }
 
+    /** Nothing of this time or a later one is missing. */
+    private long endNs() {
+      return (latestMs() + 1) * Timestamps.NANOS_IN_MS - spareNs;
+    }
+
+    private Doubt joinedWith(Doubt other) {
+      Doubt later = other.endNs() > endNs() ? other : this;
+      return new Doubt(
+          writer,
+          Math.min(fromMs, other.fromMs),
+          Math.max(untilMs, other.untilMs),
+          marginMs,
+          slackMs,
+          isGap || other.isGap,
+          marks,
+          later.spareNs);
+    }
+
     private Doubt part(long from, long until, boolean endsAsGap) {
       return new Doubt(writer, from, until, marginMs, slackMs, endsAsGap, marks);
     }
@@ -62,20 +93,28 @@ final class Doubts {
     private void write(ByteWriter out) {
       out.writeText(writer);
       LongStream.of(fromMs, untilMs, marginMs, slackMs).forEach(out::writeVarint);
-      out.writeBool(isGap);
+      out.writeVarint(2 * spareNs + (isGap ? 1 : 0));
       out.writeVarint(marks.size());
       marks.forEach(out::writeLong);
     }
 
     private static Doubt read(ByteReader in) {
+      String writer = in.readText();
+      long fromMs = in.readVarint();
+      long untilMs = in.readVarint();
+      long marginMs = in.readVarint();
+      long slackMs = in.readVarint();
+      long spareAndIsGap = in.readVarint();
+      List<Long> marks = Stream.generate(in::readLong).limit(in.readCount()).toList();
       return new Doubt(
-          in.readText(),
-          in.readVarint(),
-          in.readVarint(),
-          in.readVarint(),
-          in.readVarint(),
-          in.readBool(),
-          Stream.generate(in::readLong).limit(in.readCount()).toList());
+          writer,
+          fromMs,
+          untilMs,
+          marginMs,
+          slackMs,
+          spareAndIsGap % 2 == 1,
+          marks,
+          spareAndIsGap / 2);
     }
   }
 
@@ -98,6 +137,13 @@ final class Doubts {
     put(new Doubt(fromMs, untilMs, List.of()));
   }
 
+  /** The same up to, but not including, an exact time. */
+  void addGapBefore(long fromMs, long beforeNs) {
+    long untilMs = Timestamps.toMs(beforeNs - 1);
+    long spareNs = (untilMs + 1) * Timestamps.NANOS_IN_MS - beforeNs;
+    put(new Doubt("", fromMs, untilMs, 0, 0, true, List.of(), spareNs));
+  }
+
   void add(Doubt doubt, long nowMs) {
     put(doubt);
     awaited.add(doubt.earliestMs(), nowMs);
@@ -106,13 +152,7 @@ final class Doubts {
   /** A post that is refused again takes the place of its first refusal. */
   private void put(Doubt doubt) {
     String key = doubt.marks.isEmpty() ? doubt.writer + " " + doubt.fromMs : doubt.marks.toString();
-    Doubt before = open.view().getOrDefault(key, doubt);
-    open.put(
-        key,
-        doubt.part(
-            Math.min(before.fromMs, doubt.fromMs),
-            Math.max(before.untilMs, doubt.untilMs),
-            before.isGap || doubt.isGap));
+    open.put(key, doubt.joinedWith(open.view().getOrDefault(key, doubt)));
     if (open.view().size() > MOST) {
       List<Doubt> earliest =
           all().sorted(Comparator.comparingLong(Doubt::earliestMs)).limit(MOST / 2).toList();
@@ -177,6 +217,15 @@ final class Doubts {
                     times.epochAt(it.earliestMs()), times.epochAt(it.latestMs()) + 1))
         .filter(it -> it.from() < epoch)
         .toList();
+  }
+
+  /** When the last of the gaps ends that begin in this epoch or before it, or 0. */
+  long endNsOfGapsThrough(long epoch) {
+    return all()
+        .filter(it -> it.isGap && times.epochAt(it.earliestMs()) <= epoch)
+        .mapToLong(Doubt::endNs)
+        .max()
+        .orElse(0);
   }
 
   void dropBefore(long sealedUntilMs) {

@@ -18,8 +18,8 @@ import obligo.sources.LiveSource.Post;
  * that contradicts what is saved is refused. Nothing is guessed and nothing runs on a timer, so no
  * fault can change what is sealed.
  *
- * <p>A writer that has posted is waited for even if {@code sources.json} no longer lists it, since
- * the next leader may have another version of that file.
+ * <p>A writer that an applied change has taken out is given up. One that is only missing from this
+ * machine's {@code sources.json} is waited for, since the next leader's may list it.
  *
  * <pre>
  * writer = next until hasEnded from skipped lastPost
@@ -64,6 +64,8 @@ final class ExactWriters extends WriterPolicy {
 
   private final SavedMap<Writer> writers;
   private final List<String> listed;
+
+  private boolean hasGivenUpTheUnlisted;
 
   ExactWriters(SourceState state) {
     super(state);
@@ -114,7 +116,7 @@ final class ExactWriters extends WriterPolicy {
     List<String> silent = before(nowMs - Frontiers.SILENT_AFTER_MS);
     return new Waiting(
         Optional.of(
-                "these writers are silent or behind: %s. One with nothing to say must go on posting empty bodies with ?until=. To end one for good, post with &last=true; or take it out of sources.json and run ./obligo skip"
+                "these writers are silent or behind: %s. One with nothing to say must go on posting empty bodies with ?until=. To end one for good, post with &last=true; or take it out of sources.json and apply that, which leaves a gap"
                     .formatted(String.join(", ", silent)))
             .filter(_ -> !silent.isEmpty()),
         silent.size());
@@ -123,6 +125,27 @@ final class ExactWriters extends WriterPolicy {
   @Override
   void begin(long lastServedMs, long nowMs) {
     watchIfAllHaveJoined();
+  }
+
+  @Override
+  void advanceTo(long nowMs) {
+    if (!hasGivenUpTheUnlisted && state.notedSettings().version() > 1) {
+      hasGivenUpTheUnlisted = true;
+      names().filter(name -> !listed.contains(name)).toList().forEach(name -> giveUp(name, nowMs));
+      watchIfAllHaveJoined();
+    }
+  }
+
+  /** Unless it has ended, it may have had more to send, which is refused from now on. */
+  private void giveUp(String name, long nowMs) {
+    Writer writer = writer(name);
+    if (state.firstWatch.isUndecided() && writer.fromMs > 0) {
+      state.doubts.addGap(0, writer.fromMs - 1);
+    }
+    if (writer.watermarkMs() <= nowMs) {
+      state.doubts.addGap(writer.watermarkMs(), nowMs);
+    }
+    writers.remove(name);
   }
 
   @Override
@@ -220,8 +243,12 @@ final class ExactWriters extends WriterPolicy {
     }
     if (post.declaresGap()) {
       long lostFromMs = Timestamps.toMs(before.position.untilNs());
-      long lostUntilMs = numbered.untilNs() > 0 ? Timestamps.toMs(numbered.untilNs() - 1) : nowMs;
-      state.doubts.addGap(lostFromMs, post.isLast() ? Math.max(lostUntilMs, nowMs) : lostUntilMs);
+      if (numbered.untilNs() > 0) {
+        state.doubts.addGapBefore(lostFromMs, numbered.untilNs());
+      }
+      if (numbered.untilNs() == 0 || post.isLast()) {
+        state.doubts.addGap(lostFromMs, nowMs);
+      }
     }
     state.firstWatch.saw(post.records(), 0, state.batcher.nextEpoch());
   }

@@ -20,6 +20,7 @@ final class Hold {
   private final long retryMs;
   private final long stallMs;
   private final boolean isOfATopic;
+  private final boolean isExact;
   private long lastMs;
   private long sealsHeldUntilMs;
   private long idsHeldUntilMs;
@@ -31,6 +32,7 @@ final class Hold {
   Hold(Source source) {
     Source.Timing timing = source.timing();
     isOfATopic = source.isOfATopic();
+    isExact = source.isExact();
     retryMs = timing.retryMs();
     stallMs = Math.clamp(timing.latenessMs() / 2, SHORTEST_STALL_MS, LONGEST_UNNOTICED_STALL_MS);
   }
@@ -93,10 +95,15 @@ final class Hold {
     refusedForItsIds(why);
   }
 
-  /** This refusal lasts until epochs are sealed, so seals must go on. */
+  /**
+   * This refusal lasts until epochs are sealed, so seals must go on. An exact writer's post is
+   * known by its number, and needs no id.
+   */
   void refusedUntilASeal(String why) {
     noteRefusal(why);
-    idsHeldUntilMs = Math.max(idsHeldUntilMs, lastMs + retryMs);
+    if (!isExact) {
+      idsHeldUntilMs = Math.max(idsHeldUntilMs, lastMs + retryMs);
+    }
   }
 
   /** This refusal lasts until ids expire, so they must go on expiring. */

@@ -24,7 +24,8 @@ import obligo.formats.ByteWriter;
  *            From version 10 also of {@link Holes}, the {@link TokenWatch} or the {@link WritersClock},
  *            and from version 11 of the {@link ForgottenTime}, the {@link SourceSettings.Note},
  *            {@link RecordCounts.Bad}, a {@link Sighting} or the {@link Widenings},
- *            and from version 12 of the {@link ExpectedTypes}
+ *            and from version 12 of the {@link ExpectedTypes},
+ *            and from version 13 of the {@link WriterOrder}
  * lost     = from until                      no such time is as small as a tag
  * </pre>
  */
@@ -64,6 +65,7 @@ final class SourceState {
           SourceSettings.Note.TAG, SourceSettings.Note::write, SourceSettings.Note::read);
 
   final SavedMap<Sighting> sighting = new SavedMap<>(Sighting.TAG, Sighting::write, Sighting::read);
+  final WriterOrder writerOrder = new WriterOrder();
   final Widenings widenings = new Widenings();
   final ExpectedTypes expectedTypes = new ExpectedTypes();
   final TokenWatch tokens = new TokenWatch();
@@ -113,7 +115,8 @@ final class SourceState {
             settings,
             sighting,
             bad,
-            expectedTypes.saved);
+            expectedTypes.saved,
+            writerOrder.saved);
   }
 
   SourceSettings.Note notedSettings() {
@@ -176,6 +179,7 @@ final class SourceState {
   }
 
   byte[] positionOfASeal() {
+    writerOrder.dropBefore(batcher.nextEpoch());
     var out = new ByteWriter();
     LateEvent.writeAll(batcher.lateEvents(), out);
     writePosition(frontiers.names(), out);
@@ -207,6 +211,7 @@ final class SourceState {
   void readSeal(Optional<byte[]> position, long nowMs) {
     long number = position.map(ByteReader::new).map(this::readSeal).orElse(0L);
     maps.forEach(map -> map.endReading(number));
+    writerOrder.follow(source.timing().writers(), batcher);
     counts = counts.withBad(bad.view().get(""));
     if (counts.passedOver() > 0) {
       batcher.noteForgottenEntries();

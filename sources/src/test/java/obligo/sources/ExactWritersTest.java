@@ -171,6 +171,32 @@ class ExactWritersTest {
     assertThat(node.sealedUntilMs()).isEqualTo(9_000);
   }
 
+  @ParameterizedTest
+  @CsvSource({"last, 0", "'', 11"})
+  void aWriterThatIsTakenOutIsNotWaitedForAndLeavesAGapUnlessItHasEnded(String flag, int gaps) {
+    var node = new TestNode(TWO);
+    node.post("a", 1, 1_000, "");
+    node.post("b", 1, 1_000, "", flag);
+    node.runUntil(2_000);
+    node.apply(ONE);
+    node.failOverFor(1_000);
+    node.post("a", 2, 9_000, "");
+    node.runUntil(9_000);
+    assertThat(node.sealedUntilMs()).isEqualTo(9_000);
+    assertThat(node.gaps()).hasSize(gaps).allMatch(it -> it >= 1_000 && it <= 2_000);
+  }
+
+  @Test
+  void aTrickleOfRefusalsKeepsNoOldPostInTheJournal() {
+    var node = new TestNode(ONE);
+    for (int seq = 1; seq <= 60; seq++) {
+      node.refuse("a");
+      node.post("a", seq, node.nowMs, sale(seq, node.nowMs));
+      node.runUntil(seq * 5_000L);
+    }
+    assertThat(node.oldestEntrysStampMs()).isGreaterThan(150_000);
+  }
+
   @Test
   void aRestoreIsAGapUpToAnyTimeThatALostPostCouldHold() {
     var node = new TestNode(ONE + ", 'max_ahead': '3s'");

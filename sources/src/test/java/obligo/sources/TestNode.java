@@ -56,6 +56,17 @@ final class TestNode {
     restartAll(outageMs, 0);
   }
 
+  /** A change of the rules that leaves no gap gives it these settings. */
+  void apply(String members) {
+    restartAs(members, 0);
+    live.noteSettings(new SourceSettings.Note(live.notedSettings().version() + 1, 0, 0), clock());
+    savePosition();
+  }
+
+  long oldestEntrysStampMs() {
+    return entries.stream().mapToLong(Entry::stampMs).min().orElse(Long.MAX_VALUE);
+  }
+
   private SourceContext contextOf(String members, long roomBytes, EpochLimits limits) {
     Source source =
         Shop.source(

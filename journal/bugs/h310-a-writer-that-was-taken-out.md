@@ -1,0 +1,15 @@
+# H310: an exact writer that was taken out held its node for good
+
+**Fixed.** A model found it at 67d68aa7.
+
+**How it showed.** After a deploy took a writer out of the list, the node waited for it, and refused its last post. After a restore it waited for one that had ended since the backup.
+
+**Cause.** A writer that had posted was waited for whether it was listed or not, since the next leader might have an older file. That stopped being possible for applied changes once a leader waited for its journal's settings.
+
+**Fix.** A leader with applied settings gives up the writers that they do not list. Unless one has ended, the time from its last `until` to that moment is a gap, since it may have had more. Ended writers are forgotten, so seals no longer grow with each deploy. `WallClockWriter.close(last=True)` ends a writer with no gap.
+
+To have `apply` refuse would have left no way to give up a dead writer, and would not have helped after a restore.
+
+**Cost.** A writer that is taken out while it runs is stopped, and leaves a gap.
+
+**Tests.** `ExactWritersTest.aWriterThatIsTakenOutIsNotWaitedForAndLeavesAGapUnlessItHasEnded`, `PythonWritersTest.aWriterCanCloseForGood`.
