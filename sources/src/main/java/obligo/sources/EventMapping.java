@@ -71,7 +71,7 @@ public record EventMapping(
       if (padded == null) {
         return false;
       }
-      String text = RecordValues.unpadded(padded);
+      String text = RecordValues.plain(padded);
       for (Object wanted : anyOf) {
         if (isNearly(wanted, text)) {
           return true;
@@ -86,7 +86,7 @@ public record EventMapping(
 
     private static boolean isNearly(Object wanted, String text) {
       return switch (wanted) {
-        case String its -> RecordValues.unpadded(its).equalsIgnoreCase(text);
+        case String its -> RecordValues.plain(its).equalsIgnoreCase(text);
         case Boolean bool ->
             isWrittenAs(bool, text)
                 || (bool ? PERHAPS_TRUE : PERHAPS_FALSE).matcher(text).matches();

@@ -50,6 +50,7 @@ public final class RecordCsv implements RecordReader {
 
   private static final Pattern BETWEEN_NAMES = Pattern.compile("[,;|\t\"]");
   private static final Pattern THOUSANDS = Pattern.compile("-?[1-9][0-9]{0,2}\\.[0-9]{3}");
+  private static final Pattern ROUNDED = Pattern.compile("-?[0-9](\\.[0-9]+)?[eE][-+][0-9]{2}");
   private static final Pattern SCIENTIFIC =
       Pattern.compile("[0-9](\\.[0-9]{1,20})?[eE]\\+[0-9]{1,2}");
 
@@ -283,6 +284,11 @@ public final class RecordCsv implements RecordReader {
     if (cell != null && mayHaveThousands(field) && THOUSANDS.matcher(cell).matches()) {
       throw new BadInput(
           "the point in %s, in the column %s, may separate thousands; write thousands without one, and no more digits after a point than the field has"
+              .formatted(cell, Json.quote(column)));
+    }
+    if (cell != null && field.type() == FieldType.INT && ROUNDED.matcher(cell).matches()) {
+      throw new BadInput(
+          "%s, in the column %s, may have lost digits, as in a spreadsheet; export it with no exponent"
               .formatted(cell, Json.quote(column)));
     }
     return cell;

@@ -183,7 +183,7 @@ public final class RecordMaker {
 
   /** If it has a good time, it still shows how far its writer has come. */
   SourceRecord passedOver(String type, Parts parts, long nowMs) {
-    String spelling = spellings.get(RecordValues.unpadded(type));
+    String spelling = spellings.get(RecordValues.plain(type));
     if (spelling != null) {
       throw new BadInput(
           "the type %s differs from %s only in case or spaces. Spell them alike; or, if they are two types, declare both"

@@ -1,5 +1,6 @@
 package obligo.sources;
 
+import java.text.Normalizer;
 import java.util.List;
 import obligo.formats.EventBuilder;
 import obligo.model.Field;
@@ -26,10 +27,10 @@ interface RecordValues {
   List<RecordValues> elements(JsonPointer pointer);
 
   /**
-   * Without the spaces at either end, of which {@link String#strip} leaves those that never break.
+   * Without the spaces at either end, and in one form where Unicode has several that look alike.
    */
-  static String unpadded(String text) {
-    return text.replace('\u00a0', ' ').strip();
+  static String plain(String text) {
+    return Normalizer.normalize(text, Normalizer.Form.NFKC).strip();
   }
 
   /** That of a string or a number. Otherwise null. */

@@ -65,6 +65,7 @@ class FormsAgreeTest {
           true         | 'Y'     | Y       | bad
           true         | 0       | 0       | nothing
           [true, 1]    | 1       | 1       | event
+          'caf\u00e9'  | 'cafe\u0301' | cafe\u0301 | bad
           'TRUE'       | true    | true    | bad
           """)
   void jsonAndTablesAgree(String wanted, String value, String cell, String expected) {

@@ -299,7 +299,7 @@ class TraceTest {
           """
           sum;by/1.500;ann      | may separate thousands
           sum;by/12,50;ann      | but is the text "12,50"
-          sum;by/1.25E+01;ann   | but is the text "1.25E+01"
+          sum;by/1.25E+01;ann   | may have lost digits
           sum;data.by/12.50;ann | there is no column "by"
           """)
   void aCellThatCouldBeMisreadIsRefused(String columns, String cause) throws IOException {
