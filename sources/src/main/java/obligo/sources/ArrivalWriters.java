@@ -140,7 +140,10 @@ final class ArrivalWriters extends WriterPolicy {
   @Override
   void took(Post post, Batcher.Placed placed, long nowMs) {
     state.firstWatch.saw(post.records(), 0, state.batcher.nextEpoch());
-    state.lockedOut.remove(post.writer());
+    if (state.lockedOut.view().containsKey(post.writer())
+        && !state.tokens.isLockedOut(post.writer())) {
+      state.lockedOut.remove(post.writer());
+    }
     state.frontiers.wrote(post.writer(), post.newestMs());
     state.frontiers.isAlive(post.writer(), post.untilMs());
     if (placed.counts().saved() > 0 && state.sealedUntilMs() - nowMs > SourceState.SLIGHT_LEAP_MS) {
@@ -169,6 +172,7 @@ final class ArrivalWriters extends WriterPolicy {
   @Override
   void skipTo(long timeMs) {
     state.lockedOut.removeIf(_ -> true);
+    state.tokens.forgetLost();
     state.source.timing().writers().forEach(name -> state.frontiers.isAlive(name, timeMs));
   }
 

@@ -1,59 +1,178 @@
 package obligo.sources;
 
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import obligo.formats.ByteReader;
 
 /**
- * Notices when the token is revoked with which a writer has lately posted. Its posts then get
- * status 401, which the source must not hear of, since a thief could send just the same. A token is
- * known by a fingerprint, which grants nothing, and time by the {@linkplain Hold#stampMs stamp}.
+ * Notices when a writer loses the token with which it has lately posted. Its posts then get status
+ * 401, which counts only for a token that this source has seen in use, since a stranger could send
+ * just the same. A token is known by a fingerprint, which grants nothing, and time by the
+ * {@linkplain Hold#stampMs stamp}.
+ *
+ * <p>Several programs may post from one address, so a writer may have several tokens at once. Each
+ * that is lost needs a new one of its own.
+ *
+ * <pre>
+ * key   = writer " " fingerprint " " standing. Before version 13, only the writer
+ * value = fingerprint
+ * </pre>
  */
 final class TokenWatch {
   private static final int TAG = 7;
-  private static final int MOST_WRITERS = 1000;
+  private static final int MOST_USES = 2000;
   private static final long LATELY_MS = 60_000;
+
+  /** Their names are saved. A post puts its token in use again, whatever it was. */
+  private enum Standing {
+    IN_USE,
+    /** Its writer has since come with a new one, unless that was another at the same address. */
+    REPLACED,
+    /** It was revoked or refused while it was in use. */
+    LOST
+  }
+
+  private record Use(String writer, long token, Standing standing) {
+    static Use of(Map.Entry<String, Long> saved) {
+      String[] parts = saved.getKey().split(" ", -1);
+      return new Use(
+          parts[0],
+          saved.getValue(),
+          parts.length == 3 ? Standing.valueOf(parts[2]) : Standing.IN_USE);
+    }
+
+    String key() {
+      return writer + " " + HexFormat.of().toHexDigits(token) + " " + standing;
+    }
+  }
 
   final SavedMap<Long> byWriter =
       new SavedMap<>(TAG, (token, out) -> out.writeLong(token), ByteReader::readLong);
 
   /** An inherited token counts as used when this leader first looks at it. */
-  private final Map<String, Long> usedMs = new HashMap<>();
+  private final Map<Use, Long> usedMs = new HashMap<>();
 
-  /** Returns whether the writer's last token was revoked before it came with this one. */
+  /** Returns whether an earlier token of the writer was revoked before it came with this one. */
   boolean posted(String writer, long token, LongPredicate isRevoked, long stampMs) {
-    Long last = byWriter.view().get(writer);
-    boolean wasLockedOut =
-        last != null && last != token && !isIdle(writer, stampMs) && isRevoked.test(last);
-    if (last != null || byWriter.view().size() < MOST_WRITERS) {
-      byWriter.put(writer, token);
-      usedMs.put(writer, stampMs);
+    var use = new Use(writer, token, Standing.IN_USE);
+    if (usedMs.replace(use, stampMs) != null) {
+      return false;
     }
-    return wasLockedOut;
+    List<Use> earlier = usesOf(writer).stream().filter(it -> !isIdle(it, stampMs)).toList();
+    List<Use> inUse = having(earlier, it -> it.standing == Standing.IN_USE && it.token != token);
+    List<Use> revoked = having(inUse, it -> isRevoked.test(it.token));
+    revoked.forEach(it -> change(it, Standing.LOST, stampMs));
+    if (earlier.stream().noneMatch(it -> it.token == token)) {
+      Optional<Use> lost = usesOf(writer).stream().filter(TokenWatch::isLost).findFirst();
+      lost.map(List::of).orElse(inUse).forEach(it -> change(it, Standing.REPLACED, stampMs));
+    }
+    having(usesOf(writer), it -> it.token == token).forEach(this::remove);
+    if (byWriter.view().size() < MOST_USES) {
+      add(use, stampMs);
+    }
+    return !revoked.isEmpty();
   }
 
+  /** A neighbour at its address is known again by its next post. */
   void left(String writer) {
-    byWriter.remove(writer);
-    usedMs.remove(writer);
+    having(usesOf(writer), it -> it.standing == Standing.IN_USE).forEach(this::remove);
   }
 
   /** The writers that have lost their tokens since it was last asked. */
   List<String> newlyLockedOut(LongPredicate isRevoked, long stampMs) {
-    Map<String, Long> tokens = byWriter.view();
-    tokens.keySet().stream().filter(it -> isIdle(it, stampMs)).toList().forEach(this::left);
+    having(uses(), it -> isIdle(it, stampMs)).forEach(this::remove);
+    List<Use> inUse = having(uses(), it -> it.standing == Standing.IN_USE);
     Set<Long> revoked =
-        tokens.values().stream().distinct().filter(isRevoked::test).collect(Collectors.toSet());
-    List<String> lockedOut =
-        tokens.keySet().stream().filter(it -> revoked.contains(tokens.get(it))).toList();
-    lockedOut.forEach(this::left);
-    return lockedOut;
+        inUse.stream()
+            .map(Use::token)
+            .distinct()
+            .filter(isRevoked::test)
+            .collect(Collectors.toSet());
+    List<Use> lost = having(inUse, it -> revoked.contains(it.token));
+    lost.forEach(it -> change(it, Standing.LOST, stampMs));
+    return lost.stream().map(Use::writer).distinct().toList();
   }
 
-  private boolean isIdle(String writer, long stampMs) {
-    return stampMs - usedMs.computeIfAbsent(writer, _ -> stampMs) > LATELY_MS;
+  /**
+   * Some process has answered a post with status 401. Its file of tokens may differ from the
+   * leader's. Returns whether the writer has thereby lost a token that it was using.
+   */
+  boolean isLostBy(RefusedToken refusal, long stampMs) {
+    Optional<Use> use = find(refusal, Standing.IN_USE, stampMs);
+    use.ifPresent(it -> change(it, Standing.LOST, stampMs));
+    return use.isPresent();
+  }
+
+  /**
+   * Whether a token that seemed replaced is still sent from the same address, where it may have
+   * been shared. A name does not count, since a thief of the token could give that too.
+   */
+  boolean isStillSent(RefusedToken refusal, long stampMs) {
+    Optional<Use> use =
+        find(refusal, Standing.REPLACED, stampMs).filter(_ -> refusal.isAnAddress());
+    use.ifPresent(it -> usedMs.put(it, stampMs));
+    return use.isPresent();
+  }
+
+  boolean isLockedOut(String writer) {
+    return usesOf(writer).stream().anyMatch(TokenWatch::isLost);
+  }
+
+  /** An operator has given up whoever has no good token. */
+  void forgetLost() {
+    having(uses(), it -> it.standing != Standing.IN_USE).forEach(this::remove);
+  }
+
+  private Optional<Use> find(RefusedToken refusal, Standing standing, long stampMs) {
+    return Optional.of(new Use(refusal.writer(), refusal.token(), standing))
+        .filter(it -> usesOf(it.writer).contains(it) && !isIdle(it, stampMs));
+  }
+
+  private List<Use> uses() {
+    return byWriter.view().entrySet().stream().map(Use::of).toList();
+  }
+
+  /** No name or address has a character that sorts before "!". */
+  private List<Use> usesOf(String writer) {
+    return byWriter.view().subMap(writer, writer + "!").entrySet().stream().map(Use::of).toList();
+  }
+
+  private static List<Use> having(List<Use> uses, Predicate<Use> test) {
+    return uses.stream().filter(test).toList();
+  }
+
+  private void change(Use use, Standing standing, long stampMs) {
+    remove(use);
+    add(new Use(use.writer, use.token, standing), stampMs);
+  }
+
+  private void add(Use use, long stampMs) {
+    byWriter.put(use.key(), use.token);
+    usedMs.put(use, stampMs);
+  }
+
+  private void remove(Use use) {
+    byWriter.remove(use.key());
+    if (Objects.equals(byWriter.view().get(use.writer), use.token)) {
+      byWriter.remove(use.writer);
+    }
+    usedMs.remove(use);
+  }
+
+  private static boolean isLost(Use use) {
+    return use.standing == Standing.LOST;
+  }
+
+  /** A token that is lost is waited for as long as it takes. */
+  private boolean isIdle(Use use, long stampMs) {
+    return !isLost(use) && stampMs - usedMs.computeIfAbsent(use, _ -> stampMs) > LATELY_MS;
   }
 }

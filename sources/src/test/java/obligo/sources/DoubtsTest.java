@@ -359,7 +359,11 @@ class DoubtsTest {
     node.failOverFor(0);
     node.runUntil(100_000);
     assertThat(node.status().waiting()).contains("revoked: a.");
-    var _ = node.take(isSkipped ? LiveSource.NO_WRITER : "a", "", isSkipped);
+    if (isSkipped) {
+      var _ = node.take(LiveSource.NO_WRITER, "", true);
+    } else {
+      node.postWithToken("a", 2, "");
+    }
     node.runUntil(200_000);
     assertThat(node.gaps()).hasSize(900).startsWith(20_000L);
   }

@@ -15,6 +15,7 @@ import obligo.golden.Golden;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class GoldenPostsTest {
@@ -113,7 +114,7 @@ class GoldenPostsTest {
   void aWriterThatIsLockedOutIsWrittenAsItWas() {
     var node = new TestNode("'time': 'arrival'");
     node.lockOut("a");
-    GOLDEN.pin("source-post-with-a-locked-out-writer", node.lastEntry());
+    GOLDEN.pin("source-post-with-a-lost-token", node.lastEntry());
   }
 
   @Test
@@ -127,7 +128,24 @@ class GoldenPostsTest {
   void aWritersTokenIsWrittenAsItWas() {
     var node = new TestNode("'time': 'arrival'");
     node.postWithToken("a", 7, sale(1, 0));
-    GOLDEN.pin("source-post-with-a-token", node.lastEntry());
+    GOLDEN.pin("source-post-with-a-token-in-use", node.lastEntry());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "journal.12/source-post-with-a-token",
+    "journal.12/source-post-with-a-locked-out-writer",
+    "journal.13/source-post-with-a-token",
+    "journal.13/source-post-with-a-locked-out-writer"
+  })
+  void aWriterOfAnEarlierPostIsLockedOutUntilItHasANewToken(String sample) throws IOException {
+    var node = new TestNode("'time': 'arrival'");
+    node.inherit(Files.readAllBytes(Golden.DATA.resolve(sample)));
+    node.failOverFor(100);
+    node.revoke(7);
+    assertThat(node.status().waiting()).contains("revoked: a.");
+    node.postWithToken("a", 8, "");
+    assertThat(String.valueOf(node.status().waiting())).doesNotContain("revoked: a.");
   }
 
   @Test
