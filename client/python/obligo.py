@@ -74,7 +74,7 @@ class Client:
     def post(self, node, records=(), writer=None, last: bool = False):
         """Returns, once the records are saved, how many were saved, late, repeated and passed over.
 
-        With no records, it says that the writer has sent all that it has until now. It sends again when
+        With no records, it says that the writer has sent all that it has until now, once it has. It sends again when
         it is in doubt, with a key by which the source knows the repeat. With `last`, the writer will post
         no more, so a source of "any" stops waiting for it.
         """
@@ -83,7 +83,7 @@ class Client:
         query["last"] = "true" if last else None
         key = {"Idempotency-Key": str(uuid.uuid4())}
         deadline = time.monotonic() + self._patience
-        with self._in_order((os.getpid(), node, writer), deadline):
+        with self._in_order((os.getpid(), node, writer), _HELD_UP_S if body and not last else -math.inf, deadline):
             return self._ask(_path(node, "events"), query, body, deadline, **key)
 
     def _ask(self, path: str, query: dict, body: Optional[bytes], deadline: float, **headers: str) -> dict:
@@ -96,13 +96,15 @@ class Client:
                 self._move_on(turn, failure, deadline)
 
     @contextlib.contextmanager
-    def _in_order(self, sender: tuple, deadline: float) -> Iterator[None]:
-        """Waits for the sender's earlier posts that are held up."""
+    def _in_order(self, sender: tuple, held_up_s: float, deadline: float) -> Iterator[None]:
+        """Waits for the sender's earlier posts that have been under way for so long."""
         done, began = threading.Event(), time.monotonic()
         self._under_way[done] = sender, began
         try:
             for earlier, (its_sender, since) in self._under_way.copy().items():
-                if its_sender == sender and began - since > _HELD_UP_S and not earlier.wait(deadline - time.monotonic()):
+                if earlier is done:
+                    break
+                if its_sender == sender and began - since > held_up_s and not earlier.wait(deadline - time.monotonic()):
                     raise Unavailable("an earlier post of this writer has no answer")
             yield
         finally:
@@ -220,9 +222,21 @@ class WallClockWriter:
     A thread of its own posts the records, and says every `heartbeat` seconds that time has passed. Any time
     whose records it may have lost is a gap. `time_key` and `unit` are as the source's "time" and "unit".
     Only the process that made it can use it, since a fork does not copy that thread.
+
+    `idle_since` is your word that this writer has had nothing to record since then, which so is no gap. If it has
+    run before, that counts only if it is what the last run's `close` returned, and so never after a crash.
     """
 
-    def __init__(self, client: Client, node: str, name: str, time_key: str = "ts", unit: Optional[str] = None, heartbeat: float = 0.2):
+    def __init__(
+        self,
+        client: Client,
+        node: str,
+        name: str,
+        time_key: str = "ts",
+        unit: Optional[str] = None,
+        heartbeat: float = 0.2,
+        idle_since: Optional[datetime.datetime] = None,
+    ):
         if unit is not None and unit not in _DIGITS_BELOW_MICROSECONDS:
             raise ValueError(f"unit must be None or one of {', '.join(_DIGITS_BELOW_MICROSECONDS)}")
         self._writer = Writer(client, node, name)
@@ -238,7 +252,9 @@ class WallClockWriter:
         # Forked processes share this byte, and set it when they have had to refuse a record.
         self._fork_has_lost = mmap.mmap(-1, 1)
         # Records up to this time may be lost. Nobody knows what an earlier run had yet to send.
-        self._lost_until = self._writer.until and self._tick()
+        self._lost_until = None if self._writer.until in (None, idle_since) else self._tick()
+        if idle_since and not self._writer.until:
+            self._save(b"", min(idle_since, self._tick()))
         self._save(b"", self._tick())
         self._thread = threading.Thread(target=self._run, name=f"obligo-writer-{name}", daemon=True)
         self._thread.start()
@@ -272,8 +288,8 @@ class WallClockWriter:
                 self._changed.wait_for(lambda: self._waiting_bytes < _BUFFER_BYTES or not self._is_open)
             return saved
 
-    def close(self, last: bool = False) -> None:
-        """Waits until all is saved, or raises `Unavailable` after the client's patience.
+    def close(self, last: bool = False) -> Optional[datetime.datetime]:
+        """Waits until all is saved, or raises `Unavailable` after the client's patience. Returns its last `until`.
 
         `last` ends this name for good, so that the node stops waiting for it, and no gap is left.
         """
@@ -289,6 +305,7 @@ class WallClockWriter:
             raise Unavailable("some records are not saved yet")
         if self._failure:
             raise self._failure
+        return self._writer.until
 
     def _tick(self) -> datetime.datetime:
         """The present time, which never goes back."""

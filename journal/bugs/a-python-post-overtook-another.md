@@ -10,4 +10,13 @@ Found by a model that tested the clients after a4497286.
 
 **Tests.** `PythonClientTest.noPostOvertakesOneOfItsWriterThatIsHeldUp`.
 
-**What is left.** Threads can still overtake each other by half a second, which the lateness must cover.
+**What is left (K11).** Posts with records can still overtake each other by half a second, which the lateness must cover. `PythonClientTest.norDoesOneWithRecords` shows it. An empty post and a last one now wait for all before them, since they are promises, and waiting costs them nothing.
+
+For the others these ways were weighed, and none was built:
+
+| way | why not |
+| --- | --- |
+| one post at a time | Each call waits a round trip for every other thread. By arrival, and at a writer that `"any"` does not know yet, that delay itself makes verdicts false, with no fault. |
+| join the waiting posts into one | The answer counts what was late or repeated for the whole post, so a call could not return its own counts. One bad record would refuse the others. |
+| a shorter wait | It only moves the threshold, and brings the first row's cost to distant clusters. |
+| say in each post how old the oldest one under way is | This would work, and is left to try. It adds to the API. |

@@ -101,6 +101,11 @@ public final class Ledger implements AutoCloseable {
       return entryAfter(null);
     }
 
+    private Entry partOf(
+        Entry whole, byte @Nullable [] restate, CompletableFuture<Position> saved) {
+      return new Entry(start, next, bytes, types, restate, whole.queuedNanos(), saved);
+    }
+
     private Entry entryAfter(@Nullable Encoded emptyRestate) {
       byte[] restate =
           emptyRestate != null && emptyRestate.start.equals(start) ? emptyRestate.bytes : null;
@@ -458,6 +463,8 @@ public final class Ledger implements AutoCloseable {
     } catch (Refused refusal) {
       if (refusal.isRequestTooLarge() && entries.size() > 1) {
         mostInARequest = entries.size() / 2;
+      } else if (refusal.isRequestTooLarge()) {
+        halve(entries.get(0), refusal);
       } else if (refusal.status() == HTTP_BAD_REQUEST && !namesOnlyWhatItNeeds) {
         namesOnlyWhatItNeeds = true;
       } else if (!refusal.isEpochFull()) {
@@ -527,6 +534,48 @@ public final class Ledger implements AutoCloseable {
     synchronized (this) {
       backlog.acknowledge(entries.size());
       notifyAll();
+    }
+  }
+
+  /** Puts two batches in the place of the oldest, which is too large for a request by itself. */
+  private void halve(Entry entry, Refused refusal) {
+    Batch whole = codecs.batches.decode(entry.bytes());
+    List<Event> events = whole.events();
+    if (events.size() == 1 && options.declaresLossAGap()) {
+      cut = new Cut(whole.start(), refusal);
+      return;
+    } else if (events.size() <= 1) {
+      throw refusal;
+    }
+    int half = events.size() / 2;
+    long epoch = whole.epoch();
+    var first =
+        new Batch(
+            epoch,
+            whole.offset(),
+            events.subList(0, half),
+            Batch.End.MORE,
+            epoch,
+            whole.restate(),
+            false);
+    var second =
+        new Batch(
+            epoch,
+            whole.offset() + half,
+            events.subList(half, events.size()),
+            whole.end(),
+            whole.through(),
+            false,
+            whole.close());
+    // One that is only sent again, to a node that has lost it, may still be given up.
+    CompletableFuture<Position> firstSaved =
+        entry.saved().isDone() ? entry.saved() : new CompletableFuture<>();
+    Entry head = new Encoded(first, codecs.batches).partOf(entry, entry.restate(), firstSaved);
+    Entry tail = new Encoded(second, codecs.batches).partOf(entry, null, entry.saved());
+    synchronized (this) {
+      backlog.dropOldest();
+      backlog.addFirst(tail);
+      backlog.addFirst(head);
     }
   }
 

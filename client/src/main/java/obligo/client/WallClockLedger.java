@@ -36,6 +36,9 @@ public final class WallClockLedger implements AutoCloseable {
   /** What a node's heap needs for an event or a text beside its content, at most. */
   private static final int OBJECT_BYTES = 64;
 
+  /** So a limit that has been raised is soon made use of. */
+  private static final long MOST_EPOCHS_BETWEEN_RESTATEMENTS = 4096;
+
   /** When epoch 0 begins, and how long each lasts. All ledgers of a deployment must agree. */
   public record Timetable(Instant origin, Duration epochLength) {
     public Timetable {
@@ -89,6 +92,9 @@ public final class WallClockLedger implements AutoCloseable {
   private long recordedEpoch;
 
   private long begunEverywhereNanos;
+
+  /** The ledger's thread sets it, which must not wait for this object's lock. */
+  private volatile long epochsBetweenRestatements;
 
   private boolean restated;
   private boolean needsRestate;
@@ -220,10 +226,14 @@ public final class WallClockLedger implements AutoCloseable {
 
   /**
    * Whether there has been a gap since the last {@link #restate}, so that states are unknown. That
-   * includes one that its ledger has declared, by {@link Ledger.Options#declaringLossAGap}.
+   * includes one that its ledger has declared, by {@link Ledger.Options#declaringLossAGap}. A
+   * restatement that does not fit in its epoch leaves a gap itself. After each such failure in a
+   * row, this waits twice as long before it asks for another.
    */
   public synchronized boolean needsRestate() {
-    return needsRestate || ledger.lastLostEpoch() >= restatedEpoch;
+    return (needsRestate || ledger.lastLostEpoch() >= restatedEpoch)
+        && (epochsBetweenRestatements == 0
+            || latestSeen >= restatedEpoch + epochsBetweenRestatements);
   }
 
   /**
@@ -336,7 +346,19 @@ public final class WallClockLedger implements AutoCloseable {
     restatedEpoch = ledger.position().epoch();
     needsRestate = missedPart;
     turningOn.forEach(this::add);
-    CompletableFuture<Position> result = saved.copy();
+    long longerPause =
+        Math.min(2 * Math.max(1, epochsBetweenRestatements), MOST_EPOCHS_BETWEEN_RESTATEMENTS);
+    CompletableFuture<Position> result =
+        saved
+            .whenComplete(
+                (position, failure) ->
+                    epochsBetweenRestatements =
+                        failure != null
+                                && failure.getCause() instanceof Refused refused
+                                && refused.isEpochFull()
+                            ? longerPause
+                            : 0)
+            .copy();
     send(Batch.End.MORE);
     return result;
   }

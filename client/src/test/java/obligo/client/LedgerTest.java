@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import obligo.client.Ledger.Options;
 import obligo.formats.BatchRequest;
 import obligo.model.Batch;
@@ -119,6 +120,31 @@ class LedgerTest {
     }
     assertThat(journal.saved()).isEqualTo(epochs(0, 11));
     assertThat(journal.requestSizes()).containsExactly(1, 10, 5, 2, 2, 2, 2, 2);
+  }
+
+  @Test
+  void dividesABatchThatIsTooLargeByItself() {
+    journal.takeEventsARequest(2);
+    List<Event> events = Stream.of(1, 2, 3, 4, 5).map(StubJournal::paid).toList();
+    try (Ledger ledger = open(Options.DEFAULT)) {
+      var whole = new Batch(0, 0, events, Batch.End.SEAL, 3, true, false);
+      assertThat(ledger.send(whole).join()).isEqualTo(whole.next());
+    }
+    assertThat(journal.saved()).flatMap(Batch::events).isEqualTo(events);
+    assertThat(journal.saved())
+        .map(it -> it.end() + " " + it.restate())
+        .containsExactly("MORE true", "MORE false", "SEAL false");
+  }
+
+  @Test
+  void leavesAGapForAnEventThatIsTooLargeIfItMay() {
+    journal.takeEventsARequest(0);
+    try (Ledger ledger = open(Options.DEFAULT.declaringLossAGap())) {
+      var tooLarge = ledger.seal(List.of(StubJournal.paid(1)));
+      ledger.seal(List.of()).join();
+      assertThat(tooLarge).isCompletedExceptionally();
+    }
+    assertThat(journal.saved()).map(Batch::end).containsExactly(Batch.End.GAP, Batch.End.SEAL);
   }
 
   @Test

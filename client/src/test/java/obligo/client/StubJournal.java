@@ -33,6 +33,8 @@ final class StubJournal implements HttpHandler {
   private Vocabulary vocabulary = VOCABULARY;
   private int mostBatches = Integer.MAX_VALUE;
   private int mostEvents = Integer.MAX_VALUE;
+  private int mostEventsARequest = Integer.MAX_VALUE;
+  private boolean wasTooLarge;
   private boolean wasEpochFull;
   private int refusalOfDeclarations = 400;
 
@@ -61,6 +63,11 @@ final class StubJournal implements HttpHandler {
   /** A request with more batches gets a 413. */
   synchronized void takeAtMost(int batches) {
     mostBatches = batches;
+  }
+
+  /** So does one with more events. */
+  synchronized void takeEventsARequest(int events) {
+    mostEventsARequest = events;
   }
 
   /** So does one that would give an epoch more events. */
@@ -101,7 +108,7 @@ final class StubJournal implements HttpHandler {
         try {
           if (save(exchange)) {
             answer(exchange, 200);
-          } else if (requestSizes.getLast() > mostBatches) {
+          } else if (wasTooLarge) {
             StubProcess.answer(exchange, 413, "{\"detail\": \"send less at a time\"}");
           } else if (wasEpochFull) {
             answer(exchange, 413, "\"limit\": \"max_epoch_events\", ");
@@ -124,7 +131,11 @@ final class StubJournal implements HttpHandler {
         request.stream()
             .map(NodeBatch::batch)
             .anyMatch(batch -> batch.offset() + batch.events().size() > mostEvents);
-    if (request.size() > mostBatches || wasEpochFull) {
+    wasTooLarge =
+        request.size() > mostBatches
+            || request.stream().mapToInt(it -> it.batch().events().size()).sum()
+                > mostEventsARequest;
+    if (wasTooLarge || wasEpochFull) {
       return false;
     }
     List<Batch> after = new ArrayList<>(saved);

@@ -220,6 +220,25 @@ class WallClockLedgerTest {
     }
   }
 
+  @Test
+  void aRestatementThatNeverFitsIsAskedForLessAndLessOften() {
+    journal.takeEventsAnEpoch(1);
+    Ledger inner = openDeclaringLossAGap();
+    List<Long> asked = new ArrayList<>();
+    try (WallClockLedger ledger = startAt(50, inner)) {
+      for (long epoch = 1; epoch < 20; epoch++) {
+        tickAt(ledger, 100 * epoch);
+        inner.flush();
+        if (ledger.needsRestate()) {
+          asked.add(epoch);
+          assertThatThrownBy(ledger.restate(List.of(paid(1), paid(2)))::join)
+              .hasCauseInstanceOf(Refused.class);
+        }
+      }
+    }
+    assertThat(asked).containsExactly(1L, 3L, 7L, 15L);
+  }
+
   /** The mark turns keys off as its epoch begins, so earlier events of that would outlast it. */
   @Test
   void aRestatementBeginsAnEpoch() {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import obligo.golden.Installed;
+import obligo.golden.KnownBug;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Settings;
 import org.junit.jupiter.api.Test;
@@ -80,6 +81,38 @@ class PythonClientTest {
           print(line["verdict"], line["amount"])
       """;
 
+  /** The first post is held up until the second has been answered, or waits for it. */
+  private static final String OVERTAKING =
+      """
+      import http.server, sys, threading, traceback, obligo
+      obligo._HELD_UP_S = 1000
+      arrived = threading.Event()
+      def waits(thread):
+          frame = sys._current_frames().get(thread.ident)
+          return frame and [it.name for it in traceback.extract_stack(frame)[-3:]] == ["_in_order", "wait", "wait"]
+      class Process(http.server.BaseHTTPRequestHandler):
+          def do_POST(self):
+              is_first = b"first" in self.rfile.read(int(self.headers["Content-Length"]))
+              arrived.set()
+              while is_first and not (second.ident and (waits(second) or not second.is_alive() and answered)):
+                  pass
+              print("first" if is_first else "second")
+              answered.append(is_first)
+              self.send_response_only(200)
+              self.end_headers()
+              self.wfile.write(b"{}")
+      server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Process)
+      threading.Thread(target=server.serve_forever, daemon=True).start()
+      client, answered = obligo.Client(f"http://127.0.0.1:{server.server_port}", "token"), []
+      obligo._POST_TIMEOUT_S = 100
+      second = threading.Thread(target=client.post, args=("a", %s, "w"))
+      first = threading.Thread(target=client.post, args=("a", [{"first": 1}], "w"))
+      first.start()
+      arrived.wait()
+      second.start()
+      first.join(), second.join()
+      """;
+
   @Test
   void threadsLeaveAFailingProcessTogetherAndEachPostKeepsItsKey() throws Exception {
     assertThat(outputOf(TWO_THREADS)).containsExactly("2 2 True");
@@ -116,6 +149,19 @@ class PythonClientTest {
         client.post("a", writer="w")
         """;
     assertThat(outputOf(program)).containsExactly("{\"amount\": \"100\"}", "until");
+  }
+
+  @Test
+  void anEmptyPostOvertakesNoneHoweverRecent() throws Exception {
+    assertThat(outputOf(OVERTAKING.formatted("[]"))).containsExactly("first", "second");
+  }
+
+  @Test
+  @KnownBug(value = "K11", fails = "the order of the posts")
+  void norDoesOneWithRecords() throws Exception {
+    assertThat(outputOf(OVERTAKING.formatted("[{}]")))
+        .as("the order of the posts")
+        .containsExactly("first", "second");
   }
 
   @Test

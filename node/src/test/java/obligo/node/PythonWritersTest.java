@@ -163,6 +163,32 @@ class PythonWritersTest {
   }
 
   @Test
+  void aWriterThatWasIdleSinceItClosedLeavesNoGapButOneThatCrashedDoes() throws IOException {
+    String program =
+        """
+        start = lambda since: obligo.WallClockWriter(client, "a", "w", heartbeat=100, idle_since=since)
+        closed = start(None).close()
+        start(closed)
+        start(closed)
+        """;
+    assertThat(PythonClientTest.outputOf(NODE + program))
+        .containsExactly("1 0 False", "2 0 False", "3 0 False", "4 0 True");
+  }
+
+  @Test
+  void aNewWriterBeginsWhenItsIdlenessDid() throws IOException {
+    String program =
+        """
+        save = Process.do_POST
+        Process.do_POST = lambda self: (print("until=2020-" in self.path), save(self))
+        since = datetime.datetime(2020, 1, 1, tzinfo=datetime.timezone.utc)
+        obligo.WallClockWriter(client, "a", "w", heartbeat=100, idle_since=since)
+        """;
+    assertThat(PythonClientTest.outputOf(NODE + program))
+        .containsExactly("True", "1 0 False", "False", "2 0 False");
+  }
+
+  @Test
   void aWriterCanCloseForGood() throws IOException {
     String program =
         """
