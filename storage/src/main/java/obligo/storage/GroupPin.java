@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A leader's part in one backup, which journal/mechanisms/storage.md describes. The calls come in
- * the order in which they stand here. All are for the term in which it began, and fail once that is
- * over. Whatever it holds back goes on by itself after a while.
+ * A leader's or a last surviving replica's part in one backup, which journal/mechanisms/storage.md
+ * describes. The calls come in the order in which they stand here. All are for the term in which it
+ * began, and fail once that is over. Whatever it holds back goes on by itself after a while.
  */
 public interface GroupPin extends AutoCloseable {
   int participant();

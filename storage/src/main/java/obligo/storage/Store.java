@@ -36,12 +36,12 @@ import obligo.storage.journal.Frontier;
 import obligo.storage.journal.ReplicatedJournal;
 import obligo.storage.partition.Clerk;
 import obligo.storage.partition.ReplicatedPartition;
-import obligo.storage.raft.LeadersPin;
 import obligo.storage.raft.Machine;
 import obligo.storage.raft.Member;
 import obligo.storage.raft.Peers;
 import obligo.storage.raft.RecoveryBarrier;
 import obligo.storage.raft.Replica;
+import obligo.storage.raft.ReplicaPin;
 import obligo.storage.state.FileScratch;
 import obligo.verdicts.VerdictStateMachine;
 
@@ -205,17 +205,25 @@ public final class Store implements AutoCloseable {
         .thenApply(reply -> Frontier.read(new ByteReader(reply)));
   }
 
-  /** Begins a backup of each group that this process leads. The caller closes them. */
-  public List<GroupPin> beginBackup(Path pins) {
+  /**
+   * Begins a backup of each group that this process leads, and of each journal whose other seats
+   * are all lost with their site. The caller closes them.
+   */
+  public List<GroupPin> beginBackup(Path pins, List<String> lost) {
     List<GroupPin> begun = new ArrayList<>();
     replicas.forEach(
         (participant, replica) ->
-            LeadersPin.begin(
+            ReplicaPin.begin(
                     replica,
+                    journals.containsKey(participant) && isTheLastOf(replica.peers().group(), lost),
                     pins,
                     Optional.ofNullable(journals.get(participant)).map(Journal::store))
                 .ifPresent(begun::add));
     return begun;
+  }
+
+  private static boolean isTheLastOf(Group group, List<String> lost) {
+    return 2 * group.seats().stream().filter(lost::contains).count() > group.seats().size();
   }
 
   /** Completes if a replica has stopped for good, since this build cannot read its data. */

@@ -202,7 +202,7 @@ class ShelfTest {
   private List<PinnedFile> pin(Cluster<LogPartition> cluster) throws InterruptedException {
     for (int attempt = 0; attempt < 10; attempt++) {
       Path pins = root.resolve("pins" + attempt);
-      for (GroupPin pin : cluster.store(cluster.leader()).beginBackup(pins)) {
+      for (GroupPin pin : cluster.store(cluster.leader()).beginBackup(pins, List.of())) {
         try (pin) {
           pin.cut().get();
           return pin.pin();

@@ -3,6 +3,7 @@ package obligo.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import obligo.state.Changes;
 import obligo.state.Table;
@@ -22,7 +23,8 @@ class SlowStateStoreTest {
       JournalStore store = cluster.at(cluster.leader()).store();
       var changes = new Changes();
       changes.set(Table.INSTANCES, KEY, VALUE);
-      try (GroupPin backup = cluster.store(0).beginBackup(root.resolve("pins")).getFirst()) {
+      try (GroupPin backup =
+          cluster.store(0).beginBackup(root.resolve("pins"), List.of()).getFirst()) {
         backup.hold();
         store.open(_ -> {}).commit(changes, () -> {});
 

@@ -29,7 +29,6 @@ import obligo.model.BadInput;
 import obligo.node.deployment.ChangingFiles;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.ProcessSpec;
-import obligo.node.deployment.SiteLoss;
 import obligo.node.report.BackupReply;
 import obligo.node.report.BackupReply.Step;
 import obligo.node.report.ReportJson;
@@ -138,8 +137,9 @@ final class ClusterPin implements AutoCloseable {
     }
   }
 
+  /** A copy that has outlived its site is still judged, so its process must give it. */
   private boolean isGoneForGood(int group, List<String> lost) {
-    return isJournal(group) && SiteLoss.takesMostOf(cluster.seats().of(group), lost);
+    return isJournal(group) && lost.containsAll(cluster.seats().of(group));
   }
 
   private boolean isJournal(int group) {

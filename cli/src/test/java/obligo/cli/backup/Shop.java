@@ -110,13 +110,17 @@ final class Shop implements AutoCloseable {
 
   /** Sends each node's epochs from its position up to that one, for as long as it is to go on. */
   void sendBefore(long end, int epochsAtOnce, BooleanSupplier goesOn) {
-    long[] next = NODES.stream().mapToLong(this::position).toArray();
+    sendBefore(NODES, end, epochsAtOnce, goesOn);
+  }
+
+  void sendBefore(List<String> nodes, long end, int epochsAtOnce, BooleanSupplier goesOn) {
+    long[] next = nodes.stream().mapToLong(this::position).toArray();
     for (long from = LongStream.of(next).min().orElseThrow();
         from < end && goesOn.getAsBoolean();
         from += epochsAtOnce) {
       long upTo = Math.min(end, from + epochsAtOnce);
-      for (int node = 0; node < NODES.size(); node++) {
-        String name = NODES.get(node);
+      for (int node = 0; node < nodes.size(); node++) {
+        String name = nodes.get(node);
         post(LongStream.range(next[node], upTo).mapToObj(epoch -> batch(name, epoch)).toList());
         next[node] = Math.max(next[node], upTo);
       }

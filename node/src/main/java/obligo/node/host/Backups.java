@@ -91,7 +91,7 @@ public final class Backups {
       throw new IOException("this backup, or too many others, are under way");
     }
     Path folder = pins.resolve(id);
-    var session = new BackupSession(host, folder, store.beginBackup(folder));
+    var session = new BackupSession(host, folder, store.beginBackup(folder, host.lostProcesses()));
     sessions.put(id, session);
     return session;
   }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import obligo.storage.GroupPin;
@@ -13,11 +14,12 @@ import obligo.storage.JournalStore;
 import obligo.storage.PinnedFile;
 import obligo.storage.disk.DiskImage;
 import obligo.storage.state.StoreImage;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 
-/** A backup's pin on a replica that leads. */
-public final class LeadersPin implements GroupPin {
+/** A backup's pin on a replica that leads, or that alone has outlived its group's site. */
+public final class ReplicaPin implements GroupPin {
   /** Grants wait meanwhile, so this must be well within what a partition has in hand. */
   private static final Duration LONGEST_HOLD = Duration.ofSeconds(2);
 
@@ -25,40 +27,72 @@ public final class LeadersPin implements GroupPin {
   private static final int ATTEMPTS = 5;
   private static final int BETWEEN_ATTEMPTS_MS = 100;
 
+  /** Why this replica's log may stand for its group's. */
+  private interface Authority {
+    /** Gives an entry that follows all that the group still has of what it has committed. */
+    CompletableFuture<Long> lastEntry();
+
+    boolean isOver();
+  }
+
+  private record Leader(Replica replica, Member member, LeaderTerm term) implements Authority {
+    @Override
+    public CompletableFuture<Long> lastEntry() {
+      return term.sharedBarrier(replica.writer()).thenApply(_ -> member.applied().getIndex());
+    }
+
+    @Override
+    public boolean isOver() {
+      return term.isOver();
+    }
+  }
+
+  /** Its successors begin empty, so its whole log will be committed. Until then, that is fixed. */
+  private record Survivor(Member member, TermIndex last) implements Authority {
+    @Override
+    public CompletableFuture<Long> lastEntry() {
+      return CompletableFuture.completedFuture(last.getIndex());
+    }
+
+    @Override
+    public boolean isOver() {
+      return !member.isHealthy() || !member.lastEntry().equals(last);
+    }
+  }
+
   private final Replica replica;
-  private final Member member;
-  private final LeaderTerm leaderTerm;
+  private final Authority authority;
   private final Path pins;
   private final Optional<JournalStore> store;
   private List<PinnedFile> rows = List.of();
   private final Hold.Grip trimming;
   private volatile Hold.@Nullable Grip commands;
-  private volatile long lastEntry = -1;
+  private volatile OptionalLong lastEntry = OptionalLong.empty();
 
-  private LeadersPin(
-      Replica replica,
-      Member member,
-      LeaderTerm leaderTerm,
-      Path pins,
-      Optional<JournalStore> store) {
+  private ReplicaPin(
+      Replica replica, Authority authority, Path pins, Optional<JournalStore> store) {
     this.store = store;
     this.pins = pins;
     this.replica = replica;
-    this.member = member;
-    this.leaderTerm = leaderTerm;
+    this.authority = authority;
     trimming = replica.supervisor().trimming().take(LONGEST_WITHOUT_TRIMMING);
   }
 
-  /** Stops a replica's snapshots and trimming, if it leads. {@code pins} is on its disk. */
-  public static Optional<GroupPin> begin(Replica replica, Path pins, Optional<JournalStore> store) {
+  /**
+   * Stops a replica's snapshots and trimming, if it leads or is the only one that is left of its
+   * group. {@code pins} is on its disk.
+   */
+  public static Optional<GroupPin> begin(
+      Replica replica, boolean isTheLast, Path pins, Optional<JournalStore> store) {
     return replica
         .supervisor()
         .member()
-        .flatMap(
+        .<Authority>flatMap(
             member ->
-                member
-                    .leaderTerm()
-                    .map(leaderTerm -> new LeadersPin(replica, member, leaderTerm, pins, store)));
+                isTheLast
+                    ? Optional.of(new Survivor(member, member.lastEntry()))
+                    : member.leaderTerm().map(term -> new Leader(replica, member, term)))
+        .map(authority -> new ReplicaPin(replica, authority, pins, store));
   }
 
   @Override
@@ -83,9 +117,9 @@ public final class LeadersPin implements GroupPin {
 
   @Override
   public CompletableFuture<?> cut() {
-    return leaderTerm
-        .sharedBarrier(replica.writer())
-        .thenRun(() -> lastEntry = member.applied().getIndex())
+    return authority
+        .lastEntry()
+        .thenAccept(index -> lastEntry = OptionalLong.of(index))
         .orTimeout(LONGEST_HOLD.toMillis(), TimeUnit.MILLISECONDS);
   }
 
@@ -96,12 +130,12 @@ public final class LeadersPin implements GroupPin {
       throw new IOException(
           "the groups were not all cut within " + LONGEST_HOLD.toSeconds() + " s of each other");
     }
-    requireLead();
+    requireAuthority();
   }
 
   @Override
   public List<PinnedFile> pin() throws IOException, InterruptedException {
-    if (lastEntry < 0) {
+    if (lastEntry.isEmpty()) {
       throw new IOException(name() + " has not been cut");
     }
     List<PinnedFile> files = new ArrayList<>(linkFiles());
@@ -109,7 +143,7 @@ public final class LeadersPin implements GroupPin {
     if (!trimming.release()) {
       throw new IOException(name() + " took too long to be pinned");
     }
-    requireLead();
+    requireAuthority();
     return files;
   }
 
@@ -119,7 +153,7 @@ public final class LeadersPin implements GroupPin {
   private List<PinnedFile> linkFiles() throws IOException, InterruptedException {
     for (int attempt = 1; ; attempt++) {
       try {
-        return DiskImage.pin(replica.disk(), lastEntry, pins);
+        return DiskImage.pin(replica.disk(), lastEntry.orElseThrow(), pins);
       } catch (IOException e) {
         if (attempt == ATTEMPTS) {
           throw e;
@@ -130,8 +164,8 @@ public final class LeadersPin implements GroupPin {
     }
   }
 
-  private void requireLead() throws IOException {
-    if (leaderTerm.isOver()) {
+  private void requireAuthority() throws IOException {
+    if (authority.isOver()) {
       throw new IOException("the leader of " + name() + " has changed");
     }
   }
