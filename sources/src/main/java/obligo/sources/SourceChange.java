@@ -10,8 +10,10 @@ import java.util.stream.Collectors;
 import obligo.formats.Json;
 import obligo.language.Amendment;
 import obligo.language.ChangedSources;
+import obligo.language.RuleSet;
 import obligo.model.BadInput;
 import obligo.model.Topology;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a change of the rules does to one node's source.
@@ -101,6 +103,23 @@ public record SourceChange(String node, List<String> members, boolean gap) {
     return changes;
   }
 
+  /**
+   * Whether a stopped cluster may go on with another text as its own file. Its journals would not
+   * notice, so only what needs no gap may differ, or a topic, since their offsets name that.
+   */
+  public static boolean mayReplace(String ownText, String text, RuleSet first) {
+    Map<Integer, SourceSettings> given = SourceHistory.read(text, first);
+    return SourceHistory.read(ownText, first).entrySet().stream()
+        .allMatch(own -> mayReplace(own.getValue(), given.get(own.getKey())));
+  }
+
+  private static boolean mayReplace(SourceSettings old, @Nullable SourceSettings next) {
+    return next != null
+        && membersThatDiffer(old, next).stream()
+            .filter(it -> !Set.of("topic", "topics", "properties").contains(it))
+            .noneMatch(it -> leavesAGap(it, old.source(), next.source()));
+  }
+
   /** The changes as they are logged. */
   public static ChangedSources toLog(List<SourceChange> changes, String text, Topology topology) {
     return changes.isEmpty()
@@ -131,9 +150,7 @@ public record SourceChange(String node, List<String> members, boolean gap) {
 
   private static Optional<SourceChange> between(
       String node, SourceSettings old, SourceSettings next) {
-    Set<String> members = new TreeSet<>(old.written().members().keySet());
-    members.addAll(next.written().members().keySet());
-    members.removeIf(member -> isSame(member, old, next));
+    Set<String> members = membersThatDiffer(old, next);
     for (String member : members) {
       boolean changesIds =
           old.source().tellsRecordsApartByFields() && Set.of("type", "fields").contains(member);
@@ -154,6 +171,13 @@ public record SourceChange(String node, List<String> members, boolean gap) {
         members.stream().anyMatch(it -> leavesAGap(it, old.source(), next.source()));
     return Optional.of(new SourceChange(node, List.copyOf(members), leavesAGap))
         .filter(_ -> !members.isEmpty());
+  }
+
+  private static Set<String> membersThatDiffer(SourceSettings old, SourceSettings next) {
+    Set<String> members = new TreeSet<>(old.written().members().keySet());
+    members.addAll(next.written().members().keySet());
+    members.removeIf(member -> isSame(member, old, next));
+    return members;
   }
 
   /** Several events of one type from one record are told apart by their order. */

@@ -37,6 +37,7 @@ import obligo.node.report.RuleHistory;
 import obligo.node.security.Grant;
 import obligo.node.security.Secrets;
 import obligo.sources.OffsetsAtBirth;
+import obligo.sources.SourceChange;
 import obligo.sources.SourceHistory;
 import obligo.sources.Sources;
 import tools.jackson.databind.json.JsonMapper;
@@ -283,22 +284,14 @@ public record DataFolder(Path path) {
   }
 
   /**
-   * Until sources have been applied, all that {@code sources.json} says may change from one run to
-   * the next, except its nodes and their kinds.
+   * Until sources have been applied, {@code sources.json} may change from one run to the next, as
+   * far as {@link SourceChange#mayReplace} allows.
    */
   private void updateSources(WorkloadFolder given) throws IOException {
     WorkloadFolder own = WorkloadFolder.loadStored(Path.of(deployment().rules()));
     SourceHistory applied = AppliedRules.sourcesOf(deployment(), own);
     if (applied.rulebook().versions().stream().anyMatch(it -> !it.details().sources().isEmpty())) {
-      if (!given.sourcesJson().equals(Optional.of(applied.text()))) {
-        System.err.println(
-            "resuming with the cluster's own sources; change them with ./obligo rules apply");
-      }
-      copyKafkaSettings(
-          applied.sources().topics().stream()
-              .map(it -> given.path().resolve(it.properties()))
-              .filter(Files::exists)
-              .toList());
+      keepSources(applied, given);
       return;
     }
     Sources wanted = asProcessesRead(given, own);
@@ -309,7 +302,25 @@ public record DataFolder(Path path) {
           path
               + " holds a cluster in which other nodes have sources, or of other kinds; keep those, or use another --data");
     }
-    copySources(given, wanted);
+    if (kept.isEmpty()
+        || SourceChange.mayReplace(
+            applied.text(), given.sourcesJson().orElseThrow(), own.ruleSet())) {
+      copySources(given, wanted);
+    } else {
+      keepSources(applied, given);
+    }
+  }
+
+  private void keepSources(SourceHistory own, WorkloadFolder given) throws IOException {
+    if (!given.sourcesJson().equals(Optional.of(own.text()))) {
+      System.err.println(
+          "resuming with the cluster's own sources; change them with ./obligo rules apply");
+    }
+    copyKafkaSettings(
+        own.sources().topics().stream()
+            .map(it -> given.path().resolve(it.properties()))
+            .filter(Files::exists)
+            .toList());
   }
 
   /** Processes read the file by the first rules, so later nodes and groups mean nothing in it. */

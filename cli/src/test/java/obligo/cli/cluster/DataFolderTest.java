@@ -14,6 +14,8 @@ import obligo.node.deployment.Cluster;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A cluster with a source at its first node resumes from a folder whose topology has moved on. */
 class DataFolderTest {
@@ -46,6 +48,27 @@ class DataFolderTest {
     assertThat(nodesWithSources()).containsExactly(0);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'time': 'arrival', 'retry': '20s'                | true
+          'time': 'arrival', 'id': ['/uid']                | false
+          'time': 'arrival', 'type': '/kind'               | false
+          'time': '/ts', 'writers': ['w'], 'exact': true   | false
+          """)
+  void aSourceIsNotChangedInAWayThatApplyRefusesOrCoversWithAGap(String members, boolean isTaken)
+      throws IOException {
+    Path copy = data.resolve(DataFolder.WORKLOAD).resolve("sources.json");
+    String before = Files.readString(copy);
+
+    up("{'nodes': ['till', 'bank']}", "till", members);
+
+    assertThat(copy).hasContent(isTaken ? Files.readString(own.resolve("sources.json")) : before);
+  }
+
   @Test
   void anEpochIsAsLongAsTheRulesSayAndOtherwiseAsTheSettingsDo(@TempDir Path other)
       throws IOException {
@@ -67,11 +90,15 @@ class DataFolderTest {
   }
 
   private void up(String topology, String place) throws IOException {
+    up(topology, place, "'time': 'arrival'");
+  }
+
+  private void up(String topology, String place, String members) throws IOException {
     Files.writeString(own.resolve("topology.json"), topology.replace('\'', '"'));
     Files.writeString(
         own.resolve("sources.json"),
-        "{'sources': [{'from': 'http', 'at': '%s', 'time': 'arrival'}]}"
-            .formatted(place)
+        "{'sources': [{'from': 'http', 'at': '%s', %s}]}"
+            .formatted(place, members)
             .replace('\'', '"'));
     var folder = new DataFolder(data);
     var _ = folder.prepare(WorkloadFolder.load(own), folder.settingsOrDefault(), Set.of());
