@@ -132,6 +132,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Instances that outlive their partition](instances-that-outlive-their-partition.md)
 - [Attacking trimming, salvage and the index on disk](attacking-trimming-and-salvage.md)
 - [Rules after a restore](rules-after-a-restore.md)
+- [Reading a topic's message by the settings of its time](reading-by-the-settings-of-its-time.md)
 - [Pipelining appends](pipelining-appends.md)
 - [The fixed cost of replication](the-fixed-cost-of-replication.md)
 - [Checking packed and pipelined replication](checking-replication.md)

@@ -534,10 +534,17 @@ public final class Batcher {
         content.bareEvents(),
         isGap ? Batch.End.GAP : Batch.End.SEAL,
         Math.min(Math.min(emptyBefore, alikeBefore) - 1, epoch + BatchLimits.MAX_THROUGH_EPOCHS),
-        restatedAt >= 0 || (epoch == seen.statesFrom() && context.source().statesBeginOff()),
+        restatedAt >= 0 || turnsStatesOff(epoch, seen),
         false,
         new Batch.Marks(
             delays, Math.max(0, restatedAt), isGap && !isFlawed && seen.coversStates(epoch)));
+  }
+
+  /** States begin off only at a true first start, and not where one may have been forgotten. */
+  private boolean turnsStatesOff(long epoch, Coverage seen) {
+    return epoch == seen.statesFrom()
+        && context.source().statesBeginOff()
+        && !seen.mayHaveLostPostsSince(context.firstEpoch());
   }
 
   /** A seal would then prove the absence of events that were only passed over. */

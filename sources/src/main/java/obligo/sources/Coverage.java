@@ -40,6 +40,11 @@ record Coverage(
     return epoch >= statesFrom && isSeen(epoch);
   }
 
+  /** Whether its journal may have lost posts that it had saved, of that epoch or later ones. */
+  boolean mayHaveLostPostsSince(long epoch) {
+    return from > epoch && forgottenBefore > epoch;
+  }
+
   /** Of an event that is saved in this epoch, and happened so many before it. */
   Batch.Delay exactDelay(long epoch, long epochs) {
     return new Batch.Delay(epochs, epochs, epoch - epochs < forgottenBefore);

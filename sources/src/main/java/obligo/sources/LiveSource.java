@@ -374,19 +374,28 @@ public final class LiveSource {
 
   /**
    * It goes by these settings, which its next entry says. A gap covers all that was read by others,
-   * and what a writer may still have on its way. A topic keeps the rest.
+   * and what a writer may still have on its way. A topic keeps the rest, for a {@link
+   * FormerReading}. But its stragglers are not waited for as long as a former lateness promised.
    */
-  public void noteSettings(SourceSettings.Note note, long nowMs) {
+  public void noteSettings(
+      SourceSettings.Note note, List<SourceSettings.Former> former, long nowMs) {
     if (note.lastGapId() != notedSettings().lastGapId()) {
       long readUntilMs = state.source.times().startMs(batcher.firstEmptyEpoch());
       state.noteLoss(isOfATopic() ? readUntilMs : Math.max(readUntilMs, nowMs));
+      former.stream()
+          .filter(it -> it.source().timing().latenessMs() > state.source.timing().latenessMs())
+          .forEach(it -> state.noteLoss(it.untilMs()));
     }
     state.settings.put("", note);
   }
 
   /** It goes by these {@link Widenings}, which its next entry says. */
-  public void noteWidenings(Collection<Long> versionIds) {
-    state.widenings.note(versionIds, batcher.firstEmptyEpoch());
+  public void noteWidenings(Collection<Long> versionIds, List<SourceSettings.Former> former) {
+    long fromEpoch = batcher.firstEmptyEpoch();
+    for (SourceSettings.Former it : former) {
+      fromEpoch = Math.max(fromEpoch, state.source.times().epochAt(it.untilMs()) + 1);
+    }
+    state.widenings.note(versionIds, fromEpoch);
   }
 
   /**

@@ -4,6 +4,7 @@ import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import obligo.formats.DecodedSize;
@@ -34,8 +35,26 @@ public final class RecordJson {
   /** Null unless the source has "events". */
   private final MappedDecoder.@Nullable Plan mapped;
 
+  /** Null unless it reads a topic whose source has been changed. */
+  private final @Nullable FormerReading former;
+
   public RecordJson(RecordMaker maker) {
+    this(maker, null);
+  }
+
+  /** Reads by these settings, but a topic's older messages by those of their own time. */
+  public static RecordJson of(SourceSettings settings, Function<Source, RecordMaker> makers) {
+    FormerReading former = null;
+    for (SourceSettings.Former it : settings.former()) {
+      var json = new RecordJson(makers.apply(it.source()), former);
+      former = new FormerReading(json, it.source().shape(), it.untilMs());
+    }
+    return new RecordJson(makers.apply(settings.source()), former);
+  }
+
+  private RecordJson(RecordMaker maker, @Nullable FormerReading former) {
     this.maker = maker;
+    this.former = former;
     typed = new TypedDecoder.Plan(maker);
     mapped = maker.shape().isMapped() ? new MappedDecoder.Plan(maker) : null;
   }
@@ -131,6 +150,12 @@ public final class RecordJson {
 
   /** What the one record of a message gives. A message without a value is passed over. */
   List<SourceRecord> read(TopicPost.Message message, long nowMs) {
+    return former == null
+        ? byOwnSettings(message, nowMs)
+        : former.read(message, () -> byOwnSettings(message, nowMs), nowMs);
+  }
+
+  private List<SourceRecord> byOwnSettings(TopicPost.Message message, long nowMs) {
     List<SourceRecord> records = orBad(() -> unstamped(message, nowMs), nowMs);
     return maker.shape().time() != null
         ? records

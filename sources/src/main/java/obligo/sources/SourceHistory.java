@@ -58,7 +58,7 @@ public final class SourceHistory {
       for (Json written : Json.parse(text).get("sources").elements()) {
         Source source = byPlace.get(written.get("at").text());
         if (source != null) {
-          var settings = new SourceSettings(source, written, 1, 0, 0, 0, Map.of());
+          var settings = new SourceSettings(source, written, 1, 0, 0, 0, Map.of(), List.of());
           source.nodes().forEach(node -> byNode.put(node, settings));
         }
       }
@@ -115,9 +115,19 @@ public final class SourceHistory {
                             ? version.id()
                             : old.map(SourceSettings::lastGapId).orElse(0L),
                         old.map(SourceSettings::addedAtMs).orElse(version.details().madeAtMs()),
-                        old.map(it -> widenedBy(it, given.source(), version)).orElse(Map.of())));
+                        old.map(it -> widenedBy(it, given.source(), version)).orElse(Map.of()),
+                        old.map(it -> formerAfter(it, node, version)).orElse(List.of())));
               }
             });
+  }
+
+  private static List<SourceSettings.Former> formerAfter(
+      SourceSettings old, int node, Rulebook.Version version) {
+    List<SourceSettings.Former> all = new ArrayList<>(old.former());
+    if (old.source().isOfATopic() && version.details().sources().gaps().contains(node)) {
+      all.add(new SourceSettings.Former(old.source(), version.details().madeAtMs()));
+    }
+    return List.copyOf(all);
   }
 
   private static Map<String, Long> widenedBy(

@@ -1,5 +1,6 @@
 package obligo.sources;
 
+import java.util.List;
 import java.util.Map;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -15,6 +16,7 @@ import obligo.formats.Json;
  * @param addedAtMs when the node was added, or 0 if the cluster began with it
  * @param widenedBy for a type, the id of the last version that made such events of records which it
  *     had passed over
+ * @param former a topic's settings before each change that left a gap, oldest first
  */
 public record SourceSettings(
     Source source,
@@ -23,7 +25,11 @@ public record SourceSettings(
     long versionId,
     long lastGapId,
     long addedAtMs,
-    Map<String, Long> widenedBy) {
+    Map<String, Long> widenedBy,
+    List<Former> former) {
+  /** Settings that a topic's messages were written for, until a change was made. */
+  public record Former(Source source, long untilMs) {}
+
   /**
    * What a node's journal says of the settings that it was last written by. So a leader that has
    * not heard of them waits, and the first that has leaves the gap.

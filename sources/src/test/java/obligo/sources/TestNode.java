@@ -59,7 +59,8 @@ final class TestNode {
   /** A change of the rules that leaves no gap gives it these settings. */
   void apply(String members) {
     restartAs(members, 0);
-    live.noteSettings(new SourceSettings.Note(live.notedSettings().version() + 1, 0, 0), clock());
+    live.noteSettings(
+        new SourceSettings.Note(live.notedSettings().version() + 1, 0, 0), List.of(), clock());
     savePosition();
   }
 

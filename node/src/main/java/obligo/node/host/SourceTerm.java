@@ -74,6 +74,11 @@ final class SourceTerm {
       return List.of();
     }
 
+    /** See {@link SourceSettings#former}. */
+    default List<SourceSettings.Former> former() {
+      return List.of();
+    }
+
     /** Whether those may be outdated: say, the journal's are later and may not have been undone. */
     default boolean mustWaitFor(SourceSettings.Note noted) {
       return false;
@@ -173,7 +178,7 @@ final class SourceTerm {
           new TopicSource(
               source, this::savePost, gap -> LOG.warn("{}: {}", context.source().at(), gap), nowMs);
       topic.passOverEpochsBefore(monitor.firstUnjudgedEpoch(), monitor.bookmark());
-    } else if (origins.mayBeRestored(time.folderSince(servedMs), servedMs)) {
+    } else if (origins.mayBeRestored(time.folderSince(mayLackSinceMs(servedMs)), servedMs)) {
       noteRestore(
           Math.max(servedMs, Math.min(time.folderBeganMs(), time.clock().laterMs())), nowMs);
     } else if ((servedMs == 0 || followsAStandIn())
@@ -190,8 +195,8 @@ final class SourceTerm {
       rescueStrandedEvents(nowMs);
     }
     if (!source.notedSettings().equals(monitor.settings())) {
-      source.noteSettings(monitor.settings(), nowMs);
-      source.noteWidenings(monitor.widenings());
+      source.noteSettings(monitor.settings(), monitor.former(), nowMs);
+      source.noteWidenings(monitor.widenings(), monitor.former());
       savePost(source.notePosition(nowMs));
       awaitAllSaved();
     }
@@ -205,9 +210,15 @@ final class SourceTerm {
   /** Returns once the journal has all that it was given, or the lead is lost. */
   void awaitAllSaved() {
     var _ =
-        CompletableFuture.allOf(lastPost, unsavedSeal == null ? lastPost : unsavedSeal)
+        lastPost
+            .runAfterBoth(unsavedSeal == null ? lastPost : unsavedSeal, () -> {})
             .handle((_, _) -> true)
             .join();
+  }
+
+  /** A folder that was restored before the node was added lacks nothing of it. */
+  private long mayLackSinceMs(long servedMs) {
+    return servedMs == 0 ? context.source().times().startMs(context.firstEpoch()) : servedMs;
   }
 
   private boolean followsAStandIn() {

@@ -157,6 +157,11 @@ record SourceTerms(
     }
 
     @Override
+    public List<SourceSettings.Former> former() {
+      return own.former();
+    }
+
+    @Override
     public boolean mustWaitFor(SourceSettings.Note noted) {
       // A term notes in the journal to which history its changed settings belong.
       return (own.version() > 1 && !knowsItsHistory()) || mayBeBehind(noted);

@@ -121,11 +121,11 @@ final class RecordFormats {
 
       Vocabulary first = host.cluster().vocabulary();
       boolean areNoted = noted == AddedTypes.digestOfFields(known.schema());
-      var maker =
-          new RecordMaker(
-              settings.source(), known, rules.states(), first.schema(), secret, areNoted);
-      format =
-          new Format(settings.versionId(), known, rules.states(), noted, new RecordJson(maker));
+      RecordJson json =
+          RecordJson.of(
+              settings,
+              it -> new RecordMaker(it, known, rules.states(), first.schema(), secret, areNoted));
+      format = new Format(settings.versionId(), known, rules.states(), noted, json);
       formats.put(node, format);
     }
     return format.json;

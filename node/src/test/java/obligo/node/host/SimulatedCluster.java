@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import obligo.formats.ByteReader;
+import obligo.formats.Json;
 import obligo.formats.Vocabulary;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
@@ -34,6 +35,7 @@ import obligo.sources.SavedPosts;
 import obligo.sources.Source;
 import obligo.sources.SourceContext;
 import obligo.sources.SourceRecord;
+import obligo.sources.SourceSettings;
 import obligo.sources.Sources;
 import obligo.sources.TopicPosition;
 import obligo.sources.TopicPost;
@@ -61,8 +63,7 @@ final class SimulatedCluster {
   private static final long SECRET = 7;
   private static final List<String> RING =
       IntStream.range(0, PROCESSES).mapToObj(Integer::toString).toList();
-  private static final RuleSet RULES =
-      Rules.compile("event sale(n: int)", new Topology(List.of("till"), Map.of()));
+  private static final String STATE = "\nevent refund(n: int)\nstate sold(n) from sale to refund";
 
   /**
    * A post.
@@ -95,7 +96,8 @@ final class SimulatedCluster {
 
   private final IOException noAnswer = new IOException("no answer");
   private final VirtualTime time;
-  private final RecordJson json;
+  private final RuleSet rules;
+  private final String firstSettings;
   private final List<Server> processes;
   private final Set<Long> revokedTokens = new HashSet<>();
   private final Map<String, Long> movedMs = new HashMap<>();
@@ -104,21 +106,52 @@ final class SimulatedCluster {
   /** The attempts to which a running process has said 503. */
   private final Set<Request> refused = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  private SourceSettings settings;
+  private RecordJson json;
   private @Nullable Leader leader;
   private long clockErrorMs;
   private long restoredMs;
   private long restoreSeenMs;
 
-  SimulatedCluster(VirtualTime time, String settings) {
+  SimulatedCluster(VirtualTime time, String members) {
     this.time = time;
-    String text = "{'sources': [{'at': 'till', " + settings + "}]}";
-    source = Sources.fromText(text.replace('\'', '"'), RULES).all().getFirst();
+    firstSettings = members;
+    rules =
+        Rules.compile(
+            "event sale(n: int)" + (members.contains("'states'") ? STATE : ""),
+            new Topology(List.of("till"), Map.of()));
+    settings = settingsOf(members, List.of());
+    source = settings.source();
+    json = readerOf(settings);
     journal = new SimulatedJournal(time, epochAt(0));
-    var vocabulary = new Vocabulary(RULES.schema(), RULES.topology());
-    json = new RecordJson(new RecordMaker(source, vocabulary, List.of(), RULES.schema(), SECRET));
     processes = IntStream.range(0, PROCESSES).mapToObj(Server::new).toList();
     elect();
     time.every(TICK_MS, this::tick);
+  }
+
+  private SourceSettings settingsOf(String members, List<SourceSettings.Former> former) {
+    String text = ("{'sources': [{'at': 'till', " + members + "}]}").replace('\'', '"');
+    Source given = Sources.fromText(text, rules).all().getFirst();
+    int changes = former.size();
+    return new SourceSettings(
+        given, Json.parse(text), changes + 1, changes, changes, 0, Map.of(), former);
+  }
+
+  private RecordJson readerOf(SourceSettings chosen) {
+    var vocabulary = new Vocabulary(rules.schema(), rules.topology());
+    return RecordJson.of(
+        chosen, it -> new RecordMaker(it, vocabulary, rules.states(), rules.schema(), SECRET));
+  }
+
+  /** From now on a record is a sale if that member says so. A restore keeps this change. */
+  void findSalesBy(String pointer) {
+    var former = new SourceSettings.Former(settings.source(), START_MS + time.nowMs());
+    String events = ", 'events': [{'type': 'sale', 'when': {'%s': 'sale'}}]".formatted(pointer);
+    settings = settingsOf(firstSettings + events, List.of(former));
+    json = readerOf(settings);
+    if (leader != null) {
+      depose();
+    }
   }
 
   long epochAt(long ms) {
@@ -450,11 +483,11 @@ final class SimulatedCluster {
 
     private SourceContext context(SavedPosts posts) {
       return new SourceContext(
-          source,
+          settings.source(),
           epochAt(0),
           /* expectsHistory= */ false,
-          RULES.schema(),
-          RULES::schema,
+          rules.schema(),
+          rules::schema,
           EpochLimits.NONE,
           posts,
           () -> 1 << 26);
@@ -535,6 +568,16 @@ final class SimulatedCluster {
     @Override
     public long lostUntilMs() {
       return lostUntilMs;
+    }
+
+    @Override
+    public SourceSettings.Note settings() {
+      return settings.noteIn(0);
+    }
+
+    @Override
+    public List<SourceSettings.Former> former() {
+      return source.isOfATopic() ? settings.former() : List.of();
     }
 
     @Override

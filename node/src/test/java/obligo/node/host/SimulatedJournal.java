@@ -88,7 +88,7 @@ final class SimulatedJournal {
     }
 
     private CompletableFuture<?> save(Runnable commit) {
-      unsaved.add(new Unsaved(commit, new Saving()));
+      unsaved.add(new Unsaved(commit, new Saving<>()));
       time.after(time.between(1, 15), this::commitOne);
       return unsaved.getLast().saved;
     }
@@ -108,9 +108,14 @@ final class SimulatedJournal {
     }
 
     /** Nothing can wait in virtual time, so to join one saves it at once. */
-    private final class Saving extends CompletableFuture<Void> {
+    private final class Saving<T> extends CompletableFuture<T> {
       @Override
-      public Void join() {
+      public <U> CompletableFuture<U> newIncompleteFuture() {
+        return new Saving<>();
+      }
+
+      @Override
+      public T join() {
         while (!isDone()) {
           commitFirst();
         }

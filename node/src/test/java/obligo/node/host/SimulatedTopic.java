@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import obligo.sources.TopicPosition;
 import obligo.sources.TopicPost;
 import obligo.sources.TopicPost.Brokers;
@@ -34,6 +35,9 @@ final class SimulatedTopic {
   private final List<SimulatedWriter.Sale> droppedInThisOutage = new ArrayList<>();
   private long troubleSeenFromMs = Long.MAX_VALUE;
   private long outages;
+
+  /** What producers make of a sale's line as they write it. */
+  UnaryOperator<String> form = line -> line;
 
   SimulatedTopic(VirtualTime time, SimulatedCluster cluster) {
     this.time = time;
@@ -173,7 +177,7 @@ final class SimulatedTopic {
 
     private void append(String line) {
       long stampMs = VirtualTime.START_MS + time.nowMs();
-      log.add(new Message(log.size(), 0, stampMs, false, line.getBytes(UTF_8)));
+      log.add(new Message(log.size(), 0, stampMs, false, form.apply(line).getBytes(UTF_8)));
     }
   }
 }

@@ -20,6 +20,9 @@ abstract class SimulatedWriter {
     /** When it was acknowledged, or 0. A restore takes that back. */
     long acknowledgedMs;
 
+    /** It had been acknowledged, and so has changed its state, but a restore took that back. */
+    boolean wasTakenBack;
+
     /** It was held up or dropped with none of the signs that the manual names. */
     boolean mayGoUnnoticed;
 
@@ -106,7 +109,12 @@ abstract class SimulatedWriter {
 
   /** What was acknowledged after a backup need not be there after its restore. */
   void forgiveLossesSince(long backupMs) {
-    sales.stream().filter(it -> it.acknowledgedMs >= backupMs).forEach(it -> it.acknowledgedMs = 0);
+    for (Sale sale : sales) {
+      if (sale.acknowledgedMs > 0 && sale.acknowledgedMs >= backupMs) {
+        sale.acknowledgedMs = 0;
+        sale.wasTakenBack = true;
+      }
+    }
   }
 
   /** Up to a few new sales, from that time to now. */

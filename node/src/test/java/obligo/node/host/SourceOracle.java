@@ -3,9 +3,11 @@ package obligo.node.host;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import obligo.model.Batch;
@@ -136,6 +138,42 @@ final class SourceOracle {
       require(
           givenUpUntilMs > 0 || batch.marks().delays().isEmpty(),
           () -> "a late event: in " + span(batch));
+    }
+  }
+
+  /**
+   * A sale turns its key on for good. So the keys of earlier sales are on, or else unknown.
+   *
+   * @return whether the keys that are not on are known to be off at the end
+   */
+  boolean noStateIsFalselyOff() {
+    Set<Long> on = new HashSet<>();
+    boolean areOthersOff = false;
+    int checked = 0;
+    for (Batch batch : byEpoch.headMap(cluster.epochAt(endMs)).values()) {
+      if (batch.restate()) {
+        on.clear();
+        checked = 0;
+        areOthersOff = true;
+      }
+      on.addAll(numbersIn(batch));
+      areOthersOff &= !isGap(batch) || batch.marks().keepsStates();
+      long untilMs = areOthersOff && !isGap(batch) ? cluster.startOf(batch.epoch()) : 0;
+      for (; checked < sorted.size() && sorted.get(checked).timeMs < untilMs; checked++) {
+        Sale sale = sorted.get(checked);
+        boolean wasSaved = sale.acknowledgedMs > 0 || sale.wasTakenBack;
+        require(
+            on.contains(sale.n) || !wasSaved || sale.mayGoUnnoticed,
+            () -> "a state is falsely off: that of %s, in %s".formatted(sale, span(batch)));
+      }
+    }
+    return areOthersOff;
+  }
+
+  void noGapLiesBetween(long fromMs, long untilMs) {
+    for (long epoch = cluster.epochAt(fromMs); epoch < cluster.epochAt(untilMs); epoch++) {
+      Batch batch = byEpoch.floorEntry(epoch).getValue();
+      require(!isGap(batch), () -> "a needless gap: " + span(batch));
     }
   }
 

@@ -63,6 +63,7 @@ final class SourceSimulation {
   private final VirtualTime time;
   private final Kind kind;
   private final Optional<Loss> loss;
+  private final Optional<Upheaval> upheaval;
   private final SimulatedCluster cluster;
   private final Optional<SimulatedTopic> topic;
   private final List<SimulatedWriter> writers = new ArrayList<>();
@@ -75,13 +76,24 @@ final class SourceSimulation {
   private long givenUpUntilMs;
   private long mostClockErrorMs;
 
+  /** An upheaval leaves no gap in a topic after this. */
+  private long topicIsWholeFromMs = 1000;
+
   /** With a loss, that takes the place of the faults. */
-  SourceSimulation(long seed, Optional<Loss> loss) {
+  SourceSimulation(long seed, Optional<Loss> loss, Optional<Upheaval> upheaval) {
     this.loss = loss;
+    this.upheaval = upheaval;
     time = new VirtualTime(new SplittableRandom(seed));
-    kind = loss.map(this::kindFor).orElseGet(() -> time.oneOf(Kind.values()));
+    kind =
+        loss.map(this::kindFor)
+            .or(() -> upheaval.map(it -> it.kind(time)))
+            .orElseGet(() -> time.oneOf(Kind.values()));
     int count = (int) time.between(1, 3);
     String settings = settings(count);
+    if (upheaval.isPresent()) {
+      // Only an id that is a list may stand beside "events".
+      settings = settings.replace("'id': '/n'", "'id': ['/n']") + ", 'states': 'off'";
+    }
     time.tell(settings);
     cluster = new SimulatedCluster(time, settings);
     topic =
@@ -142,7 +154,9 @@ final class SourceSimulation {
 
   /** Gives the first invariant that is broken, if any, as an {@link AssertionError}. */
   void run() {
+    Runnable emptyJournal = cluster.journal.backUp();
     time.runFor(warmUpMs);
+    upheaval.ifPresent(it -> undergo(it, emptyJournal));
     loss.ifPresent(this::suffer);
     long faults =
         loss.isPresent() || time.oneIn(8) ? 0 : time.between(1, kind == Kind.EXACT ? 8 : 3);
@@ -168,12 +182,73 @@ final class SourceSimulation {
     } else {
       oracle.eachSealedEpochHasJustItsRecords();
     }
-    if (kind == Kind.EXACT || (faults == 0 && loss.isEmpty())) {
+    if (upheaval.isPresent()) {
+      checkStatesAndGaps(oracle, faults == 0, sealedMs);
+    } else if (kind == Kind.EXACT || (faults == 0 && loss.isEmpty())) {
       oracle.theOnlyGapsAreDeclared(Math.max(givenUpUntilMs, cluster.lostAtRestoreUntilMs()));
     }
     if (sealedMs < endMs) {
       throw new AssertionError("it is stuck: at " + sealedMs + " ms, with " + status);
     }
+  }
+
+  private void checkStatesAndGaps(SourceOracle oracle, boolean hadNoOtherFault, long sealedMs) {
+    boolean areKnown = oracle.noStateIsFalselyOff();
+    if (hadNoOtherFault && topic.isPresent()) {
+      oracle.noGapLiesBetween(Math.min(topicIsWholeFromMs, sealedMs), sealedMs);
+    }
+    boolean hasLostNothing =
+        upheaval.orElseThrow() == Upheaval.A_FIRST_START
+            || (topic.isPresent() && upheaval.get() == Upheaval.A_RESTORE_OF_AN_EMPTY_JOURNAL);
+    if (hadNoOtherFault && hasLostNothing && !areKnown) {
+      throw new AssertionError("states are needlessly unknown");
+    }
+  }
+
+  private void undergo(Upheaval chosen, Runnable emptyJournal) {
+    time.tell(chosen.toString());
+    switch (chosen) {
+      case A_FIRST_START -> {}
+      case A_RESTORE_OF_AN_EMPTY_JOURNAL -> restore(emptyJournal, 0);
+      case EMPTY_DISKS_THAT_ARE_PUT_BACK -> {
+        cluster.killAll(5000);
+        emptyJournal.run();
+        cluster.lostUntilMs = VirtualTime.START_MS + time.nowMs();
+        time.runFor(5000);
+        writers.forEach(writer -> writer.forgiveLossesSince(0));
+      }
+      case A_CHANGE_OF_SETTINGS -> {
+        changeTheSettings();
+        topicIsWholeFromMs = time.nowMs();
+      }
+      case A_CHANGE_WHILE_THE_TOPIC_IS_NOT_READ -> {
+        long ms = time.between(5000, 60_000);
+        topicIsWholeFromMs = time.nowMs() + 1000;
+        topic.orElseThrow().stopConnectorFor(ms + 5000);
+        time.runFor(ms);
+        changeTheSettings();
+      }
+      case A_RESTORE_FROM_BEFORE_A_CHANGE -> {
+        long backupMs = time.nowMs();
+        topicIsWholeFromMs = backupMs + 1000;
+        Runnable backup = cluster.journal.backUp();
+        time.runFor(time.between(5000, 60_000));
+        changeTheSettings();
+        restore(backup, backupMs);
+      }
+    }
+    time.runFor(time.between(0, 20_000));
+  }
+
+  /** A topic's producers go over to another form as the manual says. */
+  private void changeTheSettings() {
+    String sale = "\"type\": \"sale\"";
+    topic.ifPresent(it -> it.form = line -> line.replace(sale, sale + ", \"is\": \"sale\""));
+    time.runFor(time.between(100, 2000));
+    time.tell("the settings change");
+    cluster.findSalesBy(topic.isPresent() ? "/is" : "/type");
+    time.runFor(time.between(SimulatedCluster.ELECTION_MS, 2000));
+    topic.ifPresent(it -> it.form = line -> line.replace(sale, "\"is\": \"sale\""));
   }
 
   private void cause(Fault fault) {
@@ -262,6 +337,10 @@ final class SourceSimulation {
     long backupMs = time.nowMs();
     Runnable backup = cluster.journal.backUp();
     time.runFor(ms);
+    restore(backup, backupMs);
+  }
+
+  private void restore(Runnable backup, long backupMs) {
     long downMs = time.between(1000, 20_000);
     cluster.restore(backup, downMs);
     time.runFor(downMs);

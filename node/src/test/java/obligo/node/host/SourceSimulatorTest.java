@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import obligo.node.host.SourceSimulation.Loss;
@@ -22,31 +23,36 @@ class SourceSimulatorTest {
 
   @Test
   void sealedEpochsAreTheSortedRecordsUnderFaults() {
-    search(Optional.empty(), 300);
+    search(seed -> new SourceSimulation(seed, Optional.empty(), Optional.empty()), 300);
   }
 
   @ParameterizedTest
   @EnumSource
   void aLossThatAProcessHasSeenIsNeverSealedOver(Loss loss) {
-    search(Optional.of(loss), 40);
+    search(seed -> new SourceSimulation(seed, Optional.of(loss), Optional.empty()), 40);
   }
 
-  private static void search(Optional<Loss> loss, long seeds) {
+  @ParameterizedTest
+  @EnumSource
+  void noRestoreOrChangeMakesASealOrAStateFalse(Upheaval upheaval) {
+    search(seed -> new SourceSimulation(seed, Optional.empty(), Optional.of(upheaval)), 40);
+  }
+
+  private static void search(LongFunction<SourceSimulation> simulations, long seeds) {
     Long only = Long.getLong("sources.seed");
     long first = only == null ? 1 : only;
     long count = Long.getLong("sources.seeds", only == null ? seeds : 1);
     Map<String, List<Failure>> failures =
         LongStream.range(first, first + count)
             .parallel()
-            .mapToObj(seed -> failureOf(seed, loss))
+            .mapToObj(seed -> failureOf(seed, simulations.apply(seed)))
             .flatMap(Optional::stream)
             .collect(Collectors.groupingBy(Failure::kind, TreeMap::new, Collectors.toList()));
 
     assertThat(failures).withFailMessage(() -> report(failures)).isEmpty();
   }
 
-  private static Optional<Failure> failureOf(long seed, Optional<Loss> loss) {
-    var simulation = new SourceSimulation(seed, loss);
+  private static Optional<Failure> failureOf(long seed, SourceSimulation simulation) {
     try {
       simulation.run();
       return Optional.empty();
