@@ -83,12 +83,12 @@ final class BrokerWatch implements Runnable {
   private void ask(TopicFacts facts) throws InterruptedException {
     Moment asked = Moment.now();
     TopicFacts.State state = facts.describe();
-    var _ = facts.ends(IntStream.range(0, state.topic().partitions()).boxed().toList());
-    if (state.brokers().trouble() == TopicPost.Trouble.NONE) {
+    var ends = facts.copiedEnds(IntStream.range(0, state.topic().partitions()).boxed().toList());
+    if (state.brokers().trouble() != TopicPost.Trouble.NONE) {
+      spells.noteTrouble();
+    } else if (ends.isPresent()) {
       run = new Run(unbrokenSince(Moment.now()), asked);
       spells.noteAnswer(asked, Moment.now());
-    } else {
-      spells.noteTrouble();
     }
   }
 }

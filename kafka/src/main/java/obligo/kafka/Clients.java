@@ -46,13 +46,15 @@ import org.apache.kafka.common.utils.internals.LogContext;
  * replace the defaults here, but not those on which exactly once depends.
  *
  * @param seeds the brokers at which clients begin, in place of the file's. Or none
+ * @param patience how long a call waits for the brokers
  */
-record Clients(Topic topic, Path folder, List<Node> seeds) {
+record Clients(Topic topic, Path folder, List<Node> seeds, Duration patience) {
   static final Duration TIME_TO_CLOSE = Duration.ofSeconds(1);
 
-  /** So that a broker's absence is soon reported. */
-  private static final Map<String, String> IMPATIENT =
-      Map.of("default.api.timeout.ms", "8000", "request.timeout.ms", "5000");
+  /**
+   * No file changes this. A node measures an outage from its first report, which must come soon.
+   */
+  private static final Duration PATIENCE = Duration.ofSeconds(8);
 
   /** Another setting that has run into a value, or a login before a host. */
   private static final Pattern SECRET =
@@ -60,20 +62,30 @@ record Clients(Topic topic, Path folder, List<Node> seeds) {
           "(?i)(password|secret)\\s*=|\\.(password|secret|jaas\\.config|keystore\\.key)[\\s=:]+\\S|:(?!//).+@");
 
   Clients(Topic topic, Path folder) {
-    this(topic, folder, List.of());
+    this(topic, folder, List.of(), PATIENCE);
   }
 
   Clients beginningAt(List<Node> brokers) {
-    return new Clients(topic, folder, brokers);
+    return new Clients(topic, folder, brokers, patience);
   }
 
   MetadataClient metadata(List<String> topics) {
-    return new MetadataClient(new AdminClientConfig(settings(IMPATIENT, Map.of())), topics);
+    return new MetadataClient(new AdminClientConfig(impatientSettings()), topics);
   }
 
-  RemovedRecords removedRecords(Supplier<Leaders> leaders) {
-    return new RemovedRecords(
-        new AdminClientConfig(settings(IMPATIENT, Map.of())), topic.name(), leaders);
+  LeaderCalls leaderCalls(Supplier<Leaders> leaders) {
+    return new LeaderCalls(new AdminClientConfig(impatientSettings()), leaders);
+  }
+
+  private Properties impatientSettings() {
+    return settings(Map.of(), timeouts());
+  }
+
+  /** A request ends before its call does, so that another broker can still be tried. */
+  private Map<String, String> timeouts() {
+    return Map.of(
+        "default.api.timeout.ms", Long.toString(patience.toMillis()),
+        "request.timeout.ms", Long.toString(patience.toMillis() * 5 / 8));
   }
 
   /** For requests that Kafka's usual clients do not offer. Its caller chooses each broker. */
@@ -97,7 +109,7 @@ record Clients(Topic topic, Path folder, List<Node> seeds) {
   }
 
   Admin admin() {
-    return Admin.create(settings(IMPATIENT, Map.of()));
+    return Admin.create(impatientSettings());
   }
 
   Consumer<byte[], byte[]> consumer() {
@@ -130,7 +142,9 @@ record Clients(Topic topic, Path folder, List<Node> seeds) {
                 "auto.offset.reset", "none",
                 "enable.auto.commit", "false",
                 "allow.auto.create.topics", "false"));
-    IMPATIENT.forEach(settings::putIfAbsent);
+    // A fetch may take as long as the file allows, since no call waits for it.
+    settings.remove("default.api.timeout.ms");
+    timeouts().forEach(settings::putIfAbsent);
     settings.remove("group.id");
     settings.putAll(own);
     return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), values);

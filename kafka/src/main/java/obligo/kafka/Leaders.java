@@ -18,11 +18,14 @@ import org.apache.kafka.common.TopicPartition;
  * Who leads some topics' partitions, by the word of all their replicas. A leader's own word is not
  * enough: one that has been deposed may not have heard of it, and then goes on answering with its
  * old end. But its successor was in sync with it. So a partition has had no other leader up to some
- * moment if each replica in sync has said so since.
+ * moment if each replica in sync has said so since. The leader may not have heard that the
+ * controller took a replica back into sync, but it asks for that only if the broker is in service.
+ * So every replica in service counts.
  *
  * @param newest the view of a broker that is behind no other
  * @param current all such brokers
- * @param silent the replicas in sync that have not answered since the question was asked
+ * @param silent the replicas in sync or in service that have not answered since the question was
+ *     asked
  * @param deposed the brokers that take themselves for the leader of a partition, and are not
  * @param isAgreed whether the current brokers all say the same
  */
@@ -53,7 +56,7 @@ record Leaders(
         new BrokerView(newest.broker(), newest.listed(), byTheirLeaders),
         ahead.keySet().stream().flatMap(it -> Stream.ofNullable(newest.listed().get(it))).toList(),
         byTheirLeaders.values().stream()
-            .flatMap(it -> it.inSync().stream())
+            .flatMap(it -> maySucceed(it, ahead.getOrDefault(it.leadership().leader(), newest)))
             .filter(it -> !fresh.contains(it))
             .collect(toCollection(TreeSet::new)),
         views.stream()
@@ -61,6 +64,11 @@ record Leaders(
             .map(BrokerView::broker)
             .collect(toCollection(TreeSet::new)),
         kinds.size() == 1 || distinct(ahead.values()).size() == 1);
+  }
+
+  private static Stream<Integer> maySucceed(Replicas replicas, BrokerView leader) {
+    return replicas.all().stream()
+        .filter(it -> replicas.inSync().contains(it) || leader.listed().containsKey(it));
   }
 
   private static Collection<BrokerView> distinct(Collection<BrokerView> views) {

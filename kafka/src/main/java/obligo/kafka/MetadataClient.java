@@ -32,6 +32,9 @@ final class MetadataClient implements AutoCloseable {
   /** A deposed broker is out of sync, and its first answer needs a new connection. */
   private static final long FIRST_ANSWERS_WITHIN_MS = 2000;
 
+  /** So many brokers are asked, if there are, though fewer have replicas. */
+  private static final int LEAST_ASKED = 3;
+
   private final List<String> topics;
   private final Metrics metrics = new Metrics();
   private final NetworkClient client;
@@ -59,7 +62,7 @@ final class MetadataClient implements AutoCloseable {
   }
 
   /**
-   * Waits for the replicas in sync, and at first briefly for the others, unless they refuse to
+   * Waits for the replicas in service, and at first briefly for the others, unless they refuse to
    * connect. Throws if none answers.
    */
   Leaders ask() throws InterruptedException {
@@ -113,7 +116,10 @@ final class MetadataClient implements AutoCloseable {
     return address == null || client.connectionFailed(address);
   }
 
-  /** The replicas, or all brokers until one knows of any. Earlier views of others are dropped. */
+  /**
+   * The replicas, or all brokers until one knows of any. Earlier views of others are dropped. Only
+   * another broker can tell that a sole replica has been put out of service, so a few are added.
+   */
   private List<Node> wanted(Set<Integer> fresh) {
     Set<Integer> replicas = new HashSet<>();
     views
@@ -122,6 +128,11 @@ final class MetadataClient implements AutoCloseable {
     if (replicas.isEmpty()) {
       replicas.addAll(addresses.keySet());
     }
+    views.values().stream()
+        .flatMap(it -> it.listed().keySet().stream())
+        .sorted()
+        .takeWhile(_ -> replicas.size() < LEAST_ASKED)
+        .forEachOrdered(replicas::add);
     views.keySet().removeIf(it -> !replicas.contains(it) && !fresh.contains(it));
     List<Node> nodes = new ArrayList<>(seeds.values());
     addresses.values().stream().filter(it -> replicas.contains(it.id())).forEach(nodes::add);

@@ -2,39 +2,31 @@ package obligo.kafka;
 
 import static java.util.stream.Collectors.groupingBy;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongPredicate;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
-import org.apache.kafka.clients.NetworkClient;
-import org.apache.kafka.clients.NetworkClientUtils;
-import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
-import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.utils.Time;
 
 /**
  * Tells the holes that compaction leaves in a partition's offsets from those of transactions. A
  * consumer hides both. But markers and aborted records are still in the log, so this fetches the
  * batches as they are stored, and reads only their headers.
  */
-final class RemovedRecords implements AutoCloseable {
+final class RemovedRecords {
   /** The last version of the request that takes a topic's name. */
   private static final short FETCH_VERSION = 12;
 
@@ -113,30 +105,19 @@ final class RemovedRecords implements AutoCloseable {
   }
 
   private final String topic;
-  private final Supplier<Leaders> leaders;
-  private final Metrics metrics = new Metrics();
-  private final NetworkClient client;
-  private final long patienceMs;
+  private final LeaderCalls calls;
 
-  RemovedRecords(AdminClientConfig settings, String topic, Supplier<Leaders> leaders) {
+  RemovedRecords(LeaderCalls calls, String topic) {
     this.topic = topic;
-    this.leaders = leaders;
-    patienceMs = settings.getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG);
-    client = Clients.network(settings, metrics);
+    this.calls = calls;
   }
 
   /** Takes each search as far as the brokers allow now. There is at most one for a partition. */
   void run(List<Search> searches) {
     searches.stream()
         .filter(it -> !it.isOver())
-        .collect(groupingBy(it -> leaderOf(it.partition)))
+        .collect(groupingBy(it -> calls.leaderOf(new TopicPartition(topic, it.partition))))
         .forEach((leader, its) -> leader.ifPresent(broker -> runAt(broker, new ArrayList<>(its))));
-  }
-
-  private Optional<Node> leaderOf(int partition) {
-    BrokerView view = leaders.get().newest();
-    return Optional.ofNullable(view.partitions().get(new TopicPartition(topic, partition)))
-        .map(it -> view.listed().get(it.leadership().leader()));
   }
 
   private void runAt(Node broker, List<Search> open) {
@@ -168,25 +149,10 @@ final class RemovedRecords implements AutoCloseable {
             .isolationLevel(IsolationLevel.READ_COMMITTED)
             .setMaxBytes(MOST_BYTES);
     Map<Integer, PartitionData> answers = new HashMap<>();
-    try {
-      if (NetworkClientUtils.awaitReady(client, broker, Time.SYSTEM, patienceMs)) {
-        var call =
-            client.newClientRequest(broker.idString(), request, Time.SYSTEM.milliseconds(), true);
-        var answer = NetworkClientUtils.sendAndReceive(client, call, Time.SYSTEM).responseBody();
-        ((FetchResponse) Objects.requireNonNull(answer))
-            .data().responses().stream()
-                .flatMap(it -> it.partitions().stream())
-                .forEach(it -> answers.put(it.partitionIndex(), it));
-      }
-    } catch (IOException _) {
-      // The searches stay open, and the next description of the topic reports a silent broker.
-    }
+    calls.ask(broker, request).stream()
+        .flatMap(it -> ((FetchResponse) it).data().responses().stream())
+        .flatMap(it -> it.partitions().stream())
+        .forEach(it -> answers.put(it.partitionIndex(), it));
     return answers;
-  }
-
-  @Override
-  public void close() {
-    client.close();
-    metrics.close();
   }
 }

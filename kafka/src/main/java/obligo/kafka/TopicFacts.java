@@ -8,8 +8,10 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import obligo.model.BadInput;
 import obligo.sources.TopicPost;
@@ -22,11 +24,12 @@ import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import org.jspecify.annotations.Nullable;
+import org.apache.kafka.common.utils.Utils;
 
 /** Asks the brokers about a topic that a source reads. */
 final class TopicFacts implements AutoCloseable {
@@ -37,20 +40,35 @@ final class TopicFacts implements AutoCloseable {
   record State(
       TopicPost.Description topic, boolean isSound, TopicPost.Brokers brokers, String problem) {}
 
+  /** Replicas that count as in sync do not copy, so no producer gets an answer. */
+  static final class Uncopied extends KafkaException {
+    private Uncopied(List<Integer> partitions) {
+      super(
+          "the partitions %s hold records that their replicas in sync do not copy. Check the links between the brokers"
+              .formatted(partitions));
+    }
+  }
+
+  private static final long LONGEST_MS_BETWEEN_LOOKS = 100;
+
   private final String topic;
   private final TrustedBrokers brokers;
   private final Admin admin;
-  private @Nullable RemovedRecords removed;
+  private final LeaderCalls calls;
 
   TopicFacts(Clients anywhere) throws InterruptedException {
     topic = anywhere.topic().name();
     brokers = new TrustedBrokers(anywhere, List.of(topic));
+    LeaderCalls made = null;
     try {
+      made = brokers.clients().leaderCalls(brokers::leaders);
       admin = brokers.clients().admin();
     } catch (RuntimeException e) {
+      Utils.closeQuietly(made, "the calls to leaders");
       brokers.close();
       throw e;
     }
+    calls = made;
   }
 
   /** {@link #describe} vouches for what these learn, too. */
@@ -70,7 +88,7 @@ final class TopicFacts implements AutoCloseable {
     } catch (UnknownTopicOrPartitionException _) {
       // It has just been deleted, or one broker has yet to hear of it.
     }
-    throw new BadInput("there is no topic " + topic);
+    throw new BadInput(TopicPost.aboutAMissingTopic(topic));
   }
 
   private State stateOf(boolean isSound, Config settings) {
@@ -107,10 +125,41 @@ final class TopicFacts implements AutoCloseable {
 
   /** Asks the leaders of the last description. */
   void lookForRemovedRecords(List<RemovedRecords.Search> searches) {
-    if (removed == null) {
-      removed = clients().removedRecords(brokers::leaders);
+    new RemovedRecords(calls, topic).run(searches);
+  }
+
+  /**
+   * The {@link #ends}, once they include all that the leaders had appended before this call. Only
+   * then do they show that producers could write. Empty if a leader could not say just now.
+   *
+   * @throws Uncopied if that takes too long
+   */
+  Optional<Map<Integer, ListOffsetsResultInfo>> copiedEnds(Collection<Integer> partitions)
+      throws InterruptedException {
+    Map<Integer, Long> appended = new TreeMap<>();
+    // Counting only its own sleep, a process that is paused does not blame the brokers.
+    for (long sleptMs = 0; ; ) {
+      Optional<Map<Integer, Long>> now = new LogEnds(calls, topic).of(partitions);
+      if (now.isEmpty()) {
+        return Optional.empty();
+      }
+      // A leader that is replaced cuts its log.
+      now.get().forEach((number, end) -> appended.merge(number, end, Math::min));
+      Map<Integer, ListOffsetsResultInfo> ends = ends(partitions);
+      List<Integer> behind =
+          appended.entrySet().stream()
+              .filter(it -> Objects.requireNonNull(ends.get(it.getKey())).offset() < it.getValue())
+              .map(Map.Entry::getKey)
+              .toList();
+      if (behind.isEmpty()) {
+        return Optional.of(ends);
+      } else if (sleptMs > clients().patience().toMillis() / 2) {
+        throw new Uncopied(behind);
+      }
+      long pauseMs = Math.clamp(sleptMs, 2, LONGEST_MS_BETWEEN_LOOKS);
+      TimeUnit.MILLISECONDS.sleep(pauseMs);
+      sleptMs += pauseMs;
     }
-    removed.run(searches);
   }
 
   /** Past any transaction that is open, so a consumer that has come so far waits for none. */
@@ -175,9 +224,7 @@ final class TopicFacts implements AutoCloseable {
 
   @Override
   public void close() {
-    if (removed != null) {
-      removed.close();
-    }
+    calls.close();
     admin.close(Clients.TIME_TO_CLOSE);
     brokers.close();
   }

@@ -77,6 +77,7 @@ final class TopicReader implements Runnable {
       case TimeoutException _ when watch.watchedForMs() == 0 && !wasBrieflyPaused() ->
           Trouble.SILENCE;
       case TrustedBrokers.Deposed _ -> Trouble.DEPOSED_LEADER;
+      case TopicFacts.Uncopied _ -> Trouble.UNWRITABLE;
       default -> Trouble.NONE;
     };
   }

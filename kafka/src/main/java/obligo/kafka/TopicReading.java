@@ -179,7 +179,11 @@ final class TopicReading implements AutoCloseable {
       TimeUnit.NANOSECONDS.sleep(postedNanos + LINGER_NANOS - System.nanoTime());
     }
     postedNanos = System.nanoTime();
-    Map<Integer, ListOffsetsResultInfo> ends = new TreeMap<>(facts.ends(buffers.keySet()));
+    var copied = facts.copiedEnds(buffers.keySet());
+    if (copied.isEmpty()) {
+      return Fetched.NOTHING;
+    }
+    Map<Integer, ListOffsetsResultInfo> ends = new TreeMap<>(copied.get());
     List<Part> parts = nextParts(saved, wanted, ends);
     return new Fetched(parts, ends.values().stream().map(ListOffsetsResultInfo::offset).toList());
   }

@@ -86,7 +86,7 @@ final class TrustedBrokers implements AutoCloseable {
     if (!last.deposed().isEmpty()) {
       return aboutDeposed();
     } else if (!last.silent().isEmpty()) {
-      return "the brokers %s have replicas that count as in sync, and do not answer"
+      return "the brokers %s have replicas and count as in service, but do not answer"
           .formatted(last.silent());
     }
     return last.isAgreed() ? "" : "the brokers disagree about the topic";

@@ -1,6 +1,7 @@
 package obligo.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchRuntimeException;
 
@@ -62,6 +63,17 @@ class ClientsTest {
     assertThat(clients.describe(catchRuntimeException(clients::admin)))
         .doesNotContain("sesame")
         .contains(lines.substring(0, lines.indexOf('=')));
+  }
+
+  /** Nothing listens at that port of loopback, and no call is made. */
+  @ParameterizedTest
+  @ValueSource(strings = {"request.timeout.ms=30000", "default.api.timeout.ms=1000"})
+  void aFileMayStateEitherTimeout(String line, @TempDir Path folder) throws IOException {
+    Files.writeString(folder.resolve("k.properties"), "bootstrap.servers=127.0.0.1:1871\n" + line);
+    var clients = new Clients(new Topic("alarms", "k.properties"), folder);
+
+    assertThatCode(() -> clients.admin().close()).doesNotThrowAnyException();
+    assertThatCode(() -> clients.consumer().close()).doesNotThrowAnyException();
   }
 
   @Test

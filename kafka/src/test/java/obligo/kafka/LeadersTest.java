@@ -36,6 +36,13 @@ class LeadersTest {
   }
 
   @Test
+  void butMayNotHaveHeardThatOneInServiceIsBackInSync() {
+    var alone =
+        new BrokerView(1, view(1, OLD, ALL).listed(), view(1, OLD, List.of(1)).partitions());
+    assertThat(Leaders.of(List.of(alone), Set.of(1)).silent()).isEqualTo(Set.of(2, 3));
+  }
+
+  @Test
   void aLeaderIsDeposedByALaterEpoch() {
     assertDeposedBy(new Leadership(ID, 5, 2));
   }

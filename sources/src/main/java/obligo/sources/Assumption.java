@@ -28,12 +28,12 @@ public enum Assumption {
       "producers drop nothing in an outage within \"max_outage\", and Kafka loses nothing before it is read",
       Source::isOfATopic),
   PAUSES(
-      "a topic without \"ticks\": true",
-      "a partition that has paused for over \"max_outage\" often of late, or has \"ticks\": false, drops nothing in its pauses",
+      "\"ticks\": false",
+      "no producer drops records while a partition pauses, unless the brokers have failed",
       source ->
           source.isOfATopic()
               && !source.takesSilenceForIdleness()
-              && source.requireKafka().ticks() != Source.Ticks.WRITTEN),
+              && source.requireKafka().ticks() == Source.Ticks.NONE),
   IDLE_CUT(
       "\"idle\": \"cut\"",
       "no producer is cut off from the brokers, and the nodes' clocks are right at first",

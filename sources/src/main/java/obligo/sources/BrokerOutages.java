@@ -12,6 +12,10 @@ import java.util.stream.IntStream;
  * meanwhile, and may connect again later than the reader or another producer does. So until it has
  * had its time, neither the end of a partition nor a newer record shows the outage to be complete.
  * Nor does it until all that was written by then has been read.
+ *
+ * <p>If the brokers are known to have failed, a producer's request may hang at one of them until it
+ * times out, however soon another has taken over. Otherwise the same leaders answer again, and only
+ * the pauses between attempts count, which double.
  */
 final class BrokerOutages {
   private static final long SHORTEST_MS = TopicPost.MOST_MS_BETWEEN_ANSWERS;
@@ -19,7 +23,10 @@ final class BrokerOutages {
   /** After one so long, the producers of earlier ones may have failed to connect once more. */
   private static final long RENEWS_EARLIER_ONES_MS = 5000;
 
-  /** Kafka's clients double their pauses, by default up to 1 s or 10 s. */
+  /**
+   * By default librdkafka waits so long for an answer ({@code socket.timeout.ms}). The Java client
+   * waits half as long ({@code request.timeout.ms}), and up to as long again for a connection.
+   */
   private static final long LONGEST_WAIT_MS = 60_000;
 
   /** It is waited for until {@link #servedMs} reaches {@code endsAtServedMs}. */
@@ -62,16 +69,19 @@ final class BrokerOutages {
 
   /**
    * The brokers have answered with no outage between, first by one time, and last after another.
+   *
+   * @param haveFailed whether anything shows that they failed since they were last seen
    */
-  void noteAnswers(long byMs, long afterMs) {
+  void noteAnswers(long byMs, long afterMs, boolean haveFailed) {
     long unseenMs = byMs - lastSeenMs;
     if (unseenMs <= SHORTEST_MS) {
       servedMs += Math.max(0, afterMs - lastSeenMs);
     } else {
       // A reader that is always slow must still come to the end of each wait.
       servedMs += SHORTEST_MS;
-      long endsMs = servedMs + Math.min(unseenMs + Math.min(unseenMs, retryMs), LONGEST_WAIT_MS);
-      if (unseenMs >= RENEWS_EARLIER_ONES_MS) {
+      long backoffMs = Math.min(unseenMs + Math.min(unseenMs, retryMs), LONGEST_WAIT_MS);
+      long endsMs = servedMs + (haveFailed ? LONGEST_WAIT_MS : backoffMs);
+      if (haveFailed || unseenMs >= RENEWS_EARLIER_ONES_MS) {
         awaited.replaceAll(it -> it.renewedUntil(endsMs));
       }
       awaited.add(new Outage(lastSeenMs, endsMs, servedMs + LONGEST_WAIT_MS));

@@ -74,16 +74,21 @@ final class BrokerTrouble {
   }
 
   /**
-   * Whether anything shows that the brokers failed while they were not seen to be open: trouble, or
-   * an election. The latter is kept as an end with no start, so that a successor knows of it.
+   * The brokers were not seen to be open between these times. An election meanwhile is kept as an
+   * end of trouble, so that a successor knows of it. It has no start unless it follows other
+   * trouble closely.
    */
-  boolean noteLongAbsence(TopicPost.Brokers brokers, long seenMs, long byMs) {
+  void noteAbsence(TopicPost.Brokers brokers, Source source, long seenMs, long byMs) {
     boolean wasElected = sumOfEpochs != UNKNOWN && brokers.sumOfEpochs() != sumOfEpochs;
-    if (wasElected && !lasts && untilMs <= seenMs) {
-      sinceMs = 0;
+    if (wasElected && !isAfter(seenMs)) {
+      sinceMs = byMs - untilMs > source.timing().retryMs() ? 0 : sinceMs;
       untilMs = byMs;
     }
-    return lasts || untilMs > seenMs;
+  }
+
+  /** Whether anything shows that the brokers failed after that time. */
+  boolean isAfter(long timeMs) {
+    return lasts || untilMs > timeMs;
   }
 
   boolean isAGap(Source source) {

@@ -9,9 +9,8 @@ import java.util.List;
  * what is missing in it will not come. But of a long outage it may drop only the oldest records, so
  * any unusual pause among those casts doubt.
  *
- * <p>A producer of records without keys fills one partition after another. So a hole casts no doubt
- * if another partition woke up just as this one fell silent. Nor does it if the partition's {@link
- * LongPauses} explain it, unless the brokers may have failed.
+ * <p>A producer that was idle looks just like one that dropped its records, however often that
+ * recurs. So only the source's settings excuse a hole, and none does if the brokers have failed.
  */
 final class PartitionHoles {
   /** Times that are closer make one step, so that a burst does not wipe out the usual pause. */
@@ -22,23 +21,16 @@ final class PartitionHoles {
   private final long latenessMs;
   private final LostTimes.Span overdue;
   private final List<LostTimes.Span> found = new ArrayList<>();
-  private final Source.Ticks ticks;
+  private final Source.Kafka kafka;
   private Rhythm rhythm;
-  private LongPauses pauses;
 
   PartitionHoles(
-      Offsets offsets,
-      int partition,
-      Source.Kafka kafka,
-      long latenessMs,
-      LostTimes.Span overdue,
-      LongPauses pauses) {
-    this.pauses = pauses;
-    ticks = kafka.ticks();
+      Offsets offsets, int partition, Source.Kafka kafka, long latenessMs, LostTimes.Span overdue) {
+    this.kafka = kafka;
     this.offsets = offsets;
     this.overdue = overdue;
     rhythm = offsets.of(partition).rhythm();
-    safeMs = kafka.maxOutageMs();
+    safeMs = kafka.surelyKeptMs() > 0 ? kafka.surelyKeptMs() : Rhythm.STEADY_AFTER_MS;
     this.latenessMs = latenessMs;
   }
 
@@ -47,13 +39,8 @@ final class PartitionHoles {
     long pauseMs = timeMs - rhythm.reachedMs();
     if (pauseMs >= SHORTEST_STEP_MS) {
       // Were a pause that is only excused taken for ordinary, it would hide those of outages.
-      boolean isExtraordinary = rhythm.suggestsALoss(pauseMs, safeMs) && isExpected(timeMs);
+      boolean isExtraordinary = isLong(pauseMs);
       boolean isOrdinary = rhythm.reachedMs() > 0 && !leapsTo(timeMs) && !isExtraordinary;
-      if (rhythm.reachedMs() > 0 && pauseMs > safeMs && !touchesOverdueRecords(timeMs)) {
-        pauses = pauses.and(rhythm.reachedMs(), timeMs);
-      } else if (rhythm.reachedMs() > 0 && pauseMs <= safeMs) {
-        pauses = pauses.afterWritingFor(pauseMs);
-      }
       long writtenMs = Rhythm.isLive(timestampMs, timeMs, latenessMs) ? timestampMs : nowMs;
       rhythm =
           rhythm
@@ -69,8 +56,7 @@ final class PartitionHoles {
 
   private boolean leapsTo(long timeMs) {
     long holeMs = timeMs - rhythm.reachedMs();
-    boolean isUnexpected = rhythm.suggestsALoss(holeMs, safeMs) && !isExpected(timeMs);
-    boolean isLoss = (isUnexpected || skipsOverdueRecords(timeMs)) && !isTakenOver();
+    boolean isLoss = (isLong(holeMs) && !isExcused()) || skipsOverdueRecords(timeMs);
     if (isLoss) {
       // Records are out of order by up to the lateness, on either side.
       found.add(new LostTimes.Span(rhythm.reachedMs() - latenessMs, timeMs + latenessMs));
@@ -81,8 +67,21 @@ final class PartitionHoles {
     return isLoss;
   }
 
-  private boolean isExpected(long timeMs) {
-    return pauses.explain(rhythm.reachedMs(), timeMs, ticks);
+  private boolean isLong(long holeMs) {
+    return mustTick() ? holeMs > safeMs : rhythm.suggestsALoss(holeMs, safeMs);
+  }
+
+  /** Then it need not have been steady. History has no ticks. */
+  private boolean mustTick() {
+    return kafka.ticks() == Source.Ticks.WRITTEN && !kafka.cutsIdle() && rhythm.stepsOfRun() > 0;
+  }
+
+  private boolean isExcused() {
+    return switch (kafka.ticks()) {
+      case WRITTEN -> false;
+      case NONE -> true;
+      case UNSTATED -> kafka.cutsIdle() && isTakenOver();
+    };
   }
 
   private boolean skipsOverdueRecords(long timeMs) {
@@ -96,6 +95,7 @@ final class PartitionHoles {
         && rhythm.reachedMs() - latenessMs < overdue.untilMs();
   }
 
+  /** A producer of records without keys fills one partition after another. */
   private boolean isTakenOver() {
     return offsets
         .rhythms()
@@ -105,10 +105,6 @@ final class PartitionHoles {
 
   Rhythm rhythm() {
     return rhythm;
-  }
-
-  LongPauses pauses() {
-    return pauses;
   }
 
   /** The times that must end as gaps. */

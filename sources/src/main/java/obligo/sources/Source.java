@@ -42,8 +42,18 @@ public record Source(
    *
    * @param cutsIdle whether a partition that has been read to its end counts as up to date
    * @param maxOutageMs the longest outage of the brokers in which producers drop nothing
+   * @param statesMaxOutage whether that is the user's word, and not the default
    */
-  public record Kafka(Topic topic, boolean cutsIdle, long maxOutageMs, Ticks ticks) {}
+  public record Kafka(
+      Topic topic, boolean cutsIdle, long maxOutageMs, boolean statesMaxOutage, Ticks ticks) {
+    /**
+     * For how long producers keep their records even if their times have a hole. Ticks would fill
+     * that hole, so only the user's word excuses it: some clients drop records within a second.
+     */
+    long surelyKeptMs() {
+      return ticks == Ticks.WRITTEN && !statesMaxOutage ? 0 : maxOutageMs;
+    }
+  }
 
   /** Whether a topic's producers write to each partition all the time, and so never pause. */
   public enum Ticks {

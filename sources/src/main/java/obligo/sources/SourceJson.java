@@ -122,6 +122,7 @@ record SourceJson(Json source, RuleSet rules) {
         Topic.read(source),
         idle.equals("cut"),
         duration("max_outage", USUAL_MAX_OUTAGE_MS),
+        source.find("max_outage").isPresent(),
         source
             .find("ticks")
             .map(it -> it.bool() ? Source.Ticks.WRITTEN : Source.Ticks.NONE)

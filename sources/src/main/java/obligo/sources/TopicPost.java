@@ -65,7 +65,7 @@ public record TopicPost(
     /** A broker that is needed does not answer the reader, which may be the one that is cut off. */
     SILENCE,
 
-    /** A partition has no leader, or too few replicas in sync. */
+    /** A partition has no leader, or too few replicas in sync, or those do not copy. */
     UNWRITABLE,
 
     /** A broker that has been replaced still acts as a leader. The true one may be open. */
@@ -156,6 +156,11 @@ public record TopicPost(
 
   static BadInput tooLarge() {
     return new BadInput("a message may have at most %d MiB".formatted(MOST_BYTES_OF_A_VALUE >> 20));
+  }
+
+  /** The problem of a reader to which the brokers say that its topic does not exist. */
+  public static String aboutAMissingTopic(String name) {
+    return "there is no topic " + name;
   }
 
   /** One that only asks for the position. */

@@ -61,7 +61,7 @@ public final class TopicSource {
   /** The partitions whose next record has been seen, and not taken. */
   private final Set<Integer> withMore = new HashSet<>();
 
-  private final Map<Integer, LongPauses> pauses = new TreeMap<>();
+  private final ReadTimes readTimes = new ReadTimes();
 
   private String problem = "";
   private long heardMs;
@@ -78,6 +78,9 @@ public final class TopicSource {
   private List<Long> newestEnds = List.of();
   private long answeredMs;
   private long askedToCloseMs;
+
+  /** Whether an operator has declared a gap since the brokers last answered. */
+  private boolean isGivenUp;
 
   /**
    * For a source of one node that has begun. {@code journal} must save each entry, in order. {@code
@@ -146,6 +149,8 @@ public final class TopicSource {
 
   private void noteEnds(TopicPost post, long nowMs) {
     answeredMs = nowMs;
+    readTimes.note(post.ends(), offsets, Math.min(post.answeredAfterMs(), nowMs));
+    isGivenUp = false;
     newestEnds = post.ends();
     lastEnds = lastEnds.isEmpty() && post.answeredAfterMs() >= closingMs ? post.ends() : lastEnds;
   }
@@ -218,7 +223,7 @@ public final class TopicSource {
     boolean isReplaced = offsets.isReplacedBy(topic);
     if (isReplaced) {
       watch.dropTheScan();
-      pauses.clear();
+      readTimes.clear();
       lastLossMs = nowMs;
       // The slowest of the old partitions may be gone, and no longer hold the seals back.
       IntStream.range(0, offsets.partitions()).forEach(it -> live.noteLoss(greatestMs(it) + 1));
@@ -294,12 +299,18 @@ public final class TopicSource {
 
   /** Stops waiting for the partitions that have nothing to read. The epochs up to now are gaps. */
   public void declareGap(long nowMs) {
+    isGivenUp = true;
     giveUp(partition -> !withMore.contains(partition), nowMs);
+  }
+
+  private String topicName() {
+    return context.source().requireKafka().topic().name();
   }
 
   /**
    * Returns whether the node may close: once it has saved all that the topic held when this run of
-   * calls began, or the topic cannot be read. Until then, no idle partition holds up the others.
+   * calls began. Until then, no idle partition holds up the others. A topic that cannot be read is
+   * waited for, unless it is deleted or an operator has declared a gap since it was last read.
    */
   public boolean prepareToClose(long nowMs) {
     closingMs = Math.min(closingMs, nowMs);
@@ -307,7 +318,8 @@ public final class TopicSource {
       lastEnds = nowMs - answeredMs > TopicPost.MOST_MS_BETWEEN_ANSWERS ? List.of() : newestEnds;
     }
     askedToCloseMs = nowMs;
-    if (nowMs - Math.max(closingMs, answeredMs) > READER_IS_SILENT_AFTER_MS) {
+    boolean isGone = isGivenUp || problem.equals(TopicPost.aboutAMissingTopic(topicName()));
+    if (isGone && nowMs - Math.max(closingMs, answeredMs) > READER_IS_SILENT_AFTER_MS) {
       return true;
     } else if (lastEnds.isEmpty()) {
       return false;
@@ -336,9 +348,20 @@ public final class TopicSource {
         frontiers.silent(nowMs).stream()
             .filter(it -> !withMore.contains(Integer.valueOf(it)))
             .toList();
-    Optional<String> why = aboutFlaws().or(() -> whyNotSealed).or(() -> whyBehind(idle, nowMs));
+    Optional<String> why =
+        aboutFlaws()
+            .or(() -> whyNotSealed)
+            .or(() -> whyBehind(idle, nowMs))
+            .map(it -> it + aboutTheClose(nowMs));
     return live.status(why, nowMs)
         .withSilent(idle.size(), !flaws.isEmpty() || watch.isLosingTime());
+  }
+
+  private String aboutTheClose(long nowMs) {
+    return nowMs - Math.max(closingMs, answeredMs) > READER_IS_SILENT_AFTER_MS
+        ? ". It closes once it has read its topic. To give up what is unread: ./obligo skip %1$s --as gap, and then --as closed"
+            .formatted(context.source().at())
+        : "";
   }
 
   private Optional<String> aboutFlaws() {
@@ -424,7 +447,8 @@ public final class TopicSource {
               read.records(),
               greatestMs(part.partition()),
               second.believedUntilMs(),
-              hasMore || read.isCutShort(),
+              hasMore || read.isCutShort() || read.flaw().isPresent(),
+              readTimes.of(part.partition()),
               context.source(),
               nowMs);
     }
@@ -520,7 +544,6 @@ public final class TopicSource {
               nowMs,
               () -> {
                 offsets.set(part.partition(), mark);
-                pauses.put(part.partition(), holes.pauses());
                 holes.found().forEach(this::addGapOfAHole);
                 frontiers.wrote(writer, credible.greatest(taken, end + 1));
                 frontiers.isAlive(writer, idleAtMs);
@@ -532,7 +555,15 @@ public final class TopicSource {
 
     private void addGapOfAHole(LostTimes.Span hole) {
       live.doubts().addGap(hole.fromMs(), hole.untilMs());
-      watch.logGap(hole, "the times of partition " + writer + " were steady, and have a hole");
+      boolean isUnstated = context.source().requireKafka().ticks() == Source.Ticks.UNSTATED;
+      watch.logGap(
+          hole,
+          "the times of partition %s have a hole%s"
+              .formatted(
+                  writer,
+                  isUnstated
+                      ? ". If its producers may pause, give the source \"ticks\": false"
+                      : ""));
     }
 
     /** The record at that index is not taken yet, but shows how far its partition has come. */
@@ -543,8 +574,7 @@ public final class TopicSource {
               part.partition(),
               context.source().requireKafka(),
               live.latenessMs(),
-              watch.overdue(),
-              pauses.getOrDefault(part.partition(), LongPauses.NONE));
+              watch.overdue());
       for (int i = taken; i <= index && i < credible.known(); i++) {
         holes.wrote(credible.of(i), part.messages().get(i).timestampMs(), nowMs);
       }

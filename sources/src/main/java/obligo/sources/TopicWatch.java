@@ -76,9 +76,13 @@ final class TopicWatch {
     boolean hadTrouble = trouble.lasts();
     long byMs = nowMs - post.watchedForMs();
     long seenMs = answeredMs();
-    long keptFromMs = byMs - source.requireKafka().maxOutageMs();
+    long keptFromMs = byMs - source.requireKafka().surelyKeptMs();
     LostTimes.Span overdue = overdue();
-    if (keptFromMs > seenMs && trouble.noteLongAbsence(post.brokers(), seenMs, byMs)) {
+    boolean followsAnOutage = byMs - seenMs > TopicPost.MOST_MS_BETWEEN_ANSWERS;
+    if (followsAnOutage) {
+      trouble.noteAbsence(post.brokers(), source, seenMs, byMs);
+    }
+    if (followsAnOutage && keptFromMs > seenMs && trouble.isAfter(seenMs)) {
       boolean isSealed = overdue.untilMs() <= live.sealedUntilMs();
       overdue = new LostTimes.Span(isSealed ? seenMs : overdue.fromMs(), keptFromMs);
     }
@@ -86,7 +90,10 @@ final class TopicWatch {
     gap.ifPresent(it -> addGap(it, nowMs));
     if (!trouble.lasts() || gap.isPresent()) {
       seenMs = Math.min(post.answeredAfterMs(), nowMs);
-      outages.noteAnswers(trouble.lasts() ? trouble.sinceMs() : byMs, seenMs);
+      outages.noteAnswers(
+          trouble.lasts() ? trouble.sinceMs() : byMs,
+          seenMs,
+          trouble.isAfter(outages.lastSeenMs()));
     }
     live.noteSighting(new Sighting(seenMs, live.sighting().calmMs(), overdue));
     update();

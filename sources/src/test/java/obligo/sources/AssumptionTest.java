@@ -9,9 +9,9 @@ import org.junit.jupiter.api.Test;
 
 class AssumptionTest {
   @Test
-  void onlyTicksFreeATopicFromTheAssumptionAboutItsPauses() {
+  void onlyTheUsersWordMakesATopicAssumeThatItsPausesAreHarmless() {
     String topic = TopicSourceTest.TOPIC + ", 'time': 'record'";
-    assertThat(Assumption.of(Shop.source(topic))).contains(Assumption.PAUSES);
+    assertThat(Assumption.of(Shop.source(topic))).doesNotContain(Assumption.PAUSES);
     assertThat(Assumption.of(Shop.source(topic + ", 'ticks': false"))).contains(Assumption.PAUSES);
     assertThat(Assumption.of(Shop.source(topic + ", 'ticks': true")))
         .doesNotContain(Assumption.PAUSES);

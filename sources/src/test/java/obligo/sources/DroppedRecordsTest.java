@@ -8,6 +8,7 @@ import static obligo.sources.TopicSourceTest.part;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -285,8 +286,8 @@ class DroppedRecordsTest {
 
   @ParameterizedTest(name = "all read at once: {0}")
   @ValueSource(booleans = {false, true})
-  void norHasOneWhoseProducerFillsOnePartitionAfterAnother(boolean isABacklog) {
-    node = begun(TOPIC, 3);
+  void norHasOneThatMayPauseWhoseProducerFillsOnePartitionAfterAnother(boolean isABacklog) {
+    node = begun(TOPIC + ", 'ticks': false", 3);
     List<List<Message>> logs = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (long second = 60; second < 3_000; second++) {
       List<Message> its = logs.get((int) (second / 400 % 3));
@@ -309,8 +310,8 @@ class DroppedRecordsTest {
   @CsvSource(
       delimiter = '|',
       quoteCharacter = '"',
-      value = {"'idle': 'wait' | 2", "'ticks': false | 0", "'ticks': true | 6"})
-  void pausesAreGapsOnlyUntilTheyHaveBecomeAHabit(String member, int gaps) {
+      value = {"'idle': 'wait' | 6", "'ticks': false | 0", "'ticks': true | 6"})
+  void onlyTheUsersWordExcusesPausesThatRecur(String member, int gaps) {
     begin(TOPIC + ", " + member);
     writeBursts(7);
     assertThat(node.sealedUntilMs()).isGreaterThan(790_000);
@@ -319,7 +320,7 @@ class DroppedRecordsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {TOPIC, TOPIC + ", 'ticks': false"})
-  void noHabitExplainsAHoleInWhichTheBrokersMayHaveFailed(String members) {
+  void nothingExcusesAHoleInWhichTheBrokersMayHaveFailed(String members) {
     begin(members);
     writeBursts(4);
     node.runUntil(540_000);
@@ -328,38 +329,127 @@ class DroppedRecordsTest {
     assertThat(node.gaps()).contains(480_000L);
   }
 
-  @Test
-  void aHabitIsForgottenOnceThePartitionHasLongBeenSteady() {
-    begin(TOPIC);
-    writeBursts(3);
-    readUntil(1_400_000, 1000);
-    readUntil(1_500_000, 0);
-    readUntil(1_520_000, 1000);
-    assertThat(node.gaps()).contains(1_450_000L);
+  @ParameterizedTest
+  @ValueSource(strings = {TOPIC, TOPIC + ", 'ticks': true"})
+  void anotherPartitionThatWakesUpExcusesNoHole(String members) {
+    node = begun(members, 2);
+    List<List<Message>> logs = List.of(new ArrayList<>(), new ArrayList<>());
+    for (long second = 60; second < 300; second++) {
+      node.runUntil(1000 * second);
+      if (second <= 100 || second >= 200) {
+        logs.getFirst().add(tick(logs.getFirst().size(), node.nowMs));
+      }
+      if (second <= 96 || second >= 102) {
+        logs.getLast().add(tick(logs.getLast().size(), node.nowMs));
+      }
+      var at = node.topic().position(node.clock()).partitions();
+      node.feed(
+          2,
+          IntStream.range(0, 2)
+              .mapToObj(it -> unread(it, at.get(it).offset(), logs.get(it)))
+              .toList());
+    }
+    assertThat(node.gaps()).contains(150_000L);
   }
 
   @Test
-  void aPartitionThatHasLongBeenSteadyMakesNoHabitOfAFewCuts() {
-    begin(TOPIC);
-    for (long cutMs = 3_600_000; cutMs < 4_000_000; cutMs += 100_000) {
+  void aPartitionWithTicksNeedNotBeSteadyBetweenItsHoles() {
+    begin(TOPIC + ", 'ticks': true");
+    for (long cutMs = 100_000; cutMs < 400_000; cutMs += 75_000) {
       readUntil(cutMs, 1000);
       readUntil(cutMs + 70_000, 0);
     }
-    readUntil(4_000_000, 1000);
-    assertThat(node.gaps()).contains(3_630_000L, 3_730_000L, 3_830_000L, 3_930_000L);
+    readUntil(420_000, 1000);
+    assertThat(node.gaps()).contains(130_000L, 205_000L, 280_000L, 355_000L);
+  }
+
+  /** The producer drops whatever it cannot send at once. */
+  @ParameterizedTest(name = "{0} s, in an outage: {1}, with max_outage: {2}")
+  @CsvSource({
+    "20, false, false, true",
+    "8, false, false, false",
+    "8, true, false, true",
+    "20, false, true, false",
+    "20, true, true, false"
+  })
+  void onlyAStatedMaxOutageExcusesAShortHoleInTicks(
+      long seconds, boolean brokersFail, boolean isStated, boolean isAGap) {
+    begin(TOPIC + ", 'ticks': true" + (isStated ? ", 'max_outage': '50s'" : ""));
+    readUntil(100_000, 1000);
+    long backMs = 100_000 + 1000 * seconds;
+    if (brokersFail) {
+      failUntil(backMs, Trouble.UNWRITABLE);
+    }
+    readUntil(backMs, 0);
+    readUntil(300_000, 1000);
+    assertGapFrom100sTo(isAGap ? backMs : 0);
+  }
+
+  /** The leader freezes at 100 s, and has a successor at 109 s. One producer goes on there. */
+  @ParameterizedTest(name = "seen: {0}, with a failover: {1}")
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void aProducerThatHangsAtAFailedBrokerIsWaitedForUntilItsRequestTimesOut(
+      boolean isSeen, boolean failsOver) {
+    begin(TOPIC + ", 'ticks': true");
+    readUntil(100_000, 1000);
+    if (isSeen) {
+      failUntil(109_000, Trouble.SILENCE);
+    }
+    node.runUntil(109_000);
+    epochs++;
+    writeTicks(101_000, 109_000);
+    readUntil(115_000, 1000);
+    if (failsOver) {
+      node.failOverFor(0);
+    }
+    readUntil(162_000, 1000);
+    write(sale(1, 101_000));
+    readUntil(200_000, 1000);
+    assertThat(node.sealedEvents()).containsExactly("1@101000");
+    assertGapFrom100sTo(0);
+  }
+
+  /** They are written at 70 s, and halt their partition. Each post has room for ten messages. */
+  @ParameterizedTest(name = "{0} of them")
+  @ValueSource(ints = {1, 25})
+  void recordsFromTheFutureSealNothingThatWaitsBehindThem(int strays) {
+    begin(TOPIC + ", 'ticks': true");
+    readUntil(70_000, 1000);
+    IntStream.range(0, strays).forEach(_ -> write(sale(log.size(), 170_000)));
+    List<String> sales = new ArrayList<>();
+    while (node.nowMs < 130_000) {
+      node.runUntil(node.nowMs + 500);
+      write(sale(log.size(), node.nowMs));
+      sales.add(log.size() - 1 + "@" + node.nowMs);
+      int from = (int) node.topic().position(node.clock()).partitions().getFirst().offset();
+      var some = unread(0, from, log.subList(0, Math.min(log.size(), from + 10)));
+      node.feed(answer(Trouble.NONE, List.of(some)));
+    }
+    readUntil(140_000, 1000);
+    assertThat(node.sealedEvents()).isEqualTo(sales);
+    assertGapFrom100sTo(0);
   }
 
   @Test
-  void outagesOfTheBrokersMakeNoHabit() {
+  void aProducerWhoseClockIsAlwaysTooFarAheadStillMakesTimePass() {
     begin(TOPIC);
-    for (long timeMs = 100_000; timeMs < 500_000; timeMs += 200_000) {
-      readUntil(timeMs, 1000);
-      failUntil(timeMs + 100_000, Trouble.UNWRITABLE);
+    while (node.nowMs < 400_000) {
+      write(sale(log.size(), node.nowMs + 100_000));
+      readUntil(node.nowMs + 1000, 0);
     }
-    readUntil(500_000, 1000);
-    readUntil(600_000, 0);
-    readUntil(620_000, 1000);
-    assertThat(node.gaps()).contains(550_000L);
+    assertThat(node.sealedUntilMs()).isGreaterThan(300_000);
+  }
+
+  @Test
+  void aStrayInABacklogIsKnownHoweverFarItLeapsAndHoweverManyAreLikeIt() {
+    begin(TOPIC);
+    node.runUntil(4_000_000);
+    List<String> lines = new ArrayList<>(List.of(sale(1, 55_000)));
+    lines.addAll(Collections.nCopies(150, record("tick", 0, 3_600_000)));
+    lines.add(sale(2, 56_000));
+    node.feed(1, List.of(part(0, 0, lines)));
+    node.runUntil(node.nowMs + 1000);
+    assertThat(node.sealedUntilMs()).isEqualTo(54_000);
   }
 
   /** Each lasts 20 s, and one begins every two minutes from the first on. */
@@ -376,11 +466,11 @@ class DroppedRecordsTest {
       delimiter = '|',
       quoteCharacter = '"',
       value = {
-        "'idle': 'wait' | true | false",
+        "'idle': 'wait' | true | true",
         "'ticks': false | false | false",
         "'ticks': true | true | true"
       })
-  void slowProducersWithoutKeysGetNoGapOnceTheirPartitionsAreKnown(
+  void slowProducersWithoutKeysGetNoGapIfTheSourceSaysThatTheyPause(
       String member, boolean hasEarlyGaps, boolean hasLaterGaps) {
     node = begun(TOPIC + ", " + member, 6);
     var random = new Random(1);
@@ -496,6 +586,10 @@ class DroppedRecordsTest {
   private void begin(String members) {
     node = begun(members, 1);
     cuts = members.contains("cut");
+  }
+
+  private void write(String line) {
+    log.addAll(part(0, log.size(), List.of(line)).messages());
   }
 
   private void writeTicks(long fromMs, long untilMs) {

@@ -122,9 +122,30 @@ class UnseenTopicTimeTest {
   @Test
   void aNodeWhoseTopicIsGoneCanStillClose() {
     TestNode node = begun(TOPIC, 1);
+    node.feed(TopicPost.saying(TopicPost.aboutAMissingTopic("t")));
     assertThat(node.topic().prepareToClose(node.clock())).isFalse();
     node.runUntil(node.nowMs + 10_001);
     assertThat(node.topic().prepareToClose(node.clock())).isTrue();
+  }
+
+  @ParameterizedTest(name = "given up: {0}")
+  @ValueSource(booleans = {false, true})
+  void oneWhoseTopicIsOutOfReachClosesOnlyWhenThatIsReadOrGivenUp(boolean givesUp) {
+    TestNode node = begun(TOPIC, 1);
+    node.topic().declareGap(node.clock());
+    answer(node, 0, List.of(0L), part(0, 0, List.of()));
+    while (node.nowMs < 200_000) {
+      assertThat(node.topic().prepareToClose(node.clock())).isFalse();
+      node.runUntil(node.nowMs + 1000);
+    }
+    assertThat(waiting(node)).contains("It closes once it has read its topic");
+    if (givesUp) {
+      node.topic().declareGap(node.clock());
+    } else {
+      answer(node, 0, List.of(1L), part(0, 0, List.of(sale(1, 65_000))));
+    }
+    assertThat(node.topic().prepareToClose(node.clock())).isTrue();
+    assertThat(node.status().records().saved()).isEqualTo(givesUp ? 0 : 1);
   }
 
   /** Half a second passes after the post. */

@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -57,9 +58,7 @@ class TopicReadingTest {
   void start(@TempDir Path folder) throws IOException, InterruptedException {
     this.folder = folder;
     broker = new Broker(folder, "log.cleaner.backoff.ms=200\n");
-    Files.writeString(
-        folder.resolve("k.properties"),
-        broker.properties(Broker.PASSWORD) + "default.api.timeout.ms=100000\n");
+    Files.writeString(folder.resolve("k.properties"), broker.properties(Broker.PASSWORD));
   }
 
   @AfterAll
@@ -448,7 +447,8 @@ class TopicReadingTest {
   }
 
   private Clients clients(String topic) {
-    return new Clients(new Topic(topic, "k.properties"), folder);
+    return new Clients(
+        new Topic(topic, "k.properties"), folder, List.of(), Duration.ofSeconds(100));
   }
 
   static Source source(String topic) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -38,19 +39,19 @@ import org.junit.jupiter.api.io.TempDir;
 class TwoBrokersTest {
   private Path folder;
   private Link link;
+  private Link copies;
   private Broker first;
   private Broker second;
 
   @BeforeAll
   void start(@TempDir Path folder) throws Exception {
     this.folder = folder;
-    first = new Broker(folder);
+    first = new Broker(folder, "replica.lag.time.max.ms=600000\n");
+    copies = first.linkForCopies();
     link = first.link();
     second = first.second();
     await(() -> first.admin().describeCluster().nodes().get().size() == 2);
-    Files.writeString(
-        folder.resolve("k.properties"),
-        second.properties(Broker.PASSWORD) + "default.api.timeout.ms=100000\n");
+    Files.writeString(folder.resolve("k.properties"), second.properties(Broker.PASSWORD));
   }
 
   @AfterAll
@@ -58,6 +59,7 @@ class TwoBrokersTest {
     first.close();
     second.close();
     link.close();
+    copies.close();
   }
 
   @Test
@@ -82,7 +84,7 @@ class TwoBrokersTest {
       for (int tries = 0; tries < 5; tries++) {
         try (var brokers = new TrustedBrokers(clients(topic), List.of(topic))) {
           await(() -> brokers.check() && !brokers.leaders().newest().partitions().isEmpty());
-          assertThat(brokers.leaders().current()).map(Node::id).containsExactly(holder);
+          assertThat(brokers.leaders().current()).map(Node::id).contains(holder);
         }
       }
     }
@@ -90,8 +92,27 @@ class TwoBrokersTest {
 
   @Test
   @Order(3)
+  void aPartitionWhoseFollowerCannotCopyIsNotIdle() throws Exception {
+    create("uncopied", 1, 2);
+    Clients clients = clients("uncopied", Duration.ofSeconds(20));
+    try (var producer = first.producer(Map.of("acks", "1"));
+        var reading =
+            new TopicReading(
+                clients, TopicReadingTest.source("uncopied"), 0, new BrokerWatch(clients))) {
+      producer.send(new ProducerRecord<>("uncopied", "{}")).get();
+      Partition saved = TopicReadingTest.after(partAt(reading, TopicReadingTest.position(0, 0)));
+      copies.cut();
+      producer.send(new ProducerRecord<>("uncopied", "{}")).get();
+      assertThatThrownBy(() -> postAt(reading, saved, it -> it.answeredAfterMs() > 0))
+          .isInstanceOf(TopicFacts.Uncopied.class);
+    }
+  }
+
+  @Test
+  @Order(4)
   void aDeposedLeadersOldEndIsNeitherIdlenessNorALoss() throws Exception {
     create("sales", 2, 1);
+    create("alone", 2);
     write();
     Partition saved;
     try (TopicReading stuck = reading()) {
@@ -110,6 +131,9 @@ class TwoBrokersTest {
       try (var fresh = new TrustedBrokers(clients("sales"), List.of("sales"))) {
         assertThat(fresh.leaders().deposed()).as("at the first look").containsExactly(2);
       }
+    }
+    try (var facts = new TopicFacts(clients("alone"))) {
+      await(() -> facts.describe().brokers().trouble() == Trouble.UNWRITABLE);
     }
     try (TopicReading next = reading()) {
       Part part = partAt(next, saved);
@@ -160,7 +184,11 @@ class TwoBrokersTest {
   }
 
   private Clients clients(String topic) {
-    return new Clients(new Topic(topic, "k.properties"), folder);
+    return clients(topic, Duration.ofSeconds(100));
+  }
+
+  private Clients clients(String topic, Duration patience) {
+    return new Clients(new Topic(topic, "k.properties"), folder, List.of(), patience);
   }
 
   private TopicReading reading() throws InterruptedException {

@@ -43,6 +43,7 @@ public final class Broker implements AutoCloseable {
   private final Path folder;
   private final int plainPort = freePort();
   private final int securePort = freePort();
+  private final int copiesPort = freePort();
   private final String clusterId;
   private final int controllerPort;
   private final Admin admin;
@@ -61,6 +62,11 @@ public final class Broker implements AutoCloseable {
   /** A link to its controller, for a {@link #second} broker. */
   public Link link() throws IOException {
     return new Link(SECONDS_WAY, controllerPort);
+  }
+
+  /** The link by which a {@link #second} broker copies this one's partitions. */
+  public Link linkForCopies() throws IOException {
+    return new Link(SECONDS_WAY, copiesPort);
   }
 
   /** Starts the broker 2 of the same cluster, which reaches the controller only by its link. */
@@ -96,9 +102,10 @@ public final class Broker implements AutoCloseable {
         node.id=%6$d
         controller.quorum.voters=1@controller:%3$d
         controller.listener.names=CONTROLLER
-        listener.security.protocol.map=PLAINTEXT:PLAINTEXT,SASL_SSL:SASL_SSL,CONTROLLER:PLAINTEXT
-        listeners=PLAINTEXT://127.0.0.1:%1$d,SASL_SSL://127.0.0.1:%2$d%7$s
-        advertised.listeners=PLAINTEXT://127.0.0.1:%1$d,SASL_SSL://127.0.0.1:%2$d%8$s
+        listener.security.protocol.map=PLAINTEXT:PLAINTEXT,SASL_SSL:SASL_SSL,CONTROLLER:PLAINTEXT,COPIES:PLAINTEXT
+        inter.broker.listener.name=COPIES
+        listeners=PLAINTEXT://127.0.0.1:%1$d,SASL_SSL://127.0.0.1:%2$d,COPIES://127.0.0.1:%9$d%7$s
+        advertised.listeners=PLAINTEXT://127.0.0.1:%1$d,SASL_SSL://127.0.0.1:%2$d,COPIES://%10$s:%9$d%8$s
         ssl.keystore.location=keys.p12
         ssl.keystore.password=%4$s
         sasl.enabled.mechanisms=PLAIN
@@ -122,7 +129,9 @@ public final class Broker implements AutoCloseable {
             id == 1 ? "broker,controller" : "broker",
             id,
             id == 1 ? ",CONTROLLER://127.0.0.1:" + controllerPort : "",
-            id == 1 ? ",CONTROLLER://controller:" + controllerPort : "");
+            id == 1 ? ",CONTROLLER://controller:" + controllerPort : "",
+            copiesPort,
+            id == 1 ? "controller" : "127.0.0.1");
   }
 
   /** The text of a file for {@code sources.json} to name. */
