@@ -75,7 +75,7 @@ public final class Connector {
             .thenRun(() -> Runtime.getRuntime().halt(1));
   }
 
-  private void start() throws IOException {
+  private void start() {
     Path folder = Path.of(deployment.rules());
     WorkloadFolder workload = WorkloadFolder.loadStored(folder);
     SourceHistory history = AppliedRules.sourcesOf(deployment, workload);
@@ -87,33 +87,33 @@ public final class Connector {
       String name = deployment.names().name(node);
       SourceSettings settings = history.at(node).orElseThrow();
       Source source = settings.source();
-      Endpoints any = endpoints(duties.tokenOf(node));
-      var leader = new LocalLeader(any, localSeatsOf(node), "/v1/nodes/" + name + "/topic");
       var clients = new Clients(source.requireKafka().topic(), folder);
       BrokerWatch watch = watches.computeIfAbsent(clients, BrokerWatch::new);
-      threads.add(
-          new Thread(new TopicReader(name, source, beginningMs(settings), watch, leader), name));
+      Duty.Maker reader =
+          () -> {
+            Endpoints any = endpoints(duties.tokenOf(node));
+            var leader = new LocalLeader(any, localSeatsOf(node), "/v1/nodes/" + name + "/topic");
+            return new TopicReader(name, source, beginningMs(settings), watch, leader);
+          };
+      threads.add(new Thread(new Duty("The source of " + name, reader), name));
     }
     watches.forEach((of, watch) -> threads.add(new Thread(watch, "watch " + of.topic().name())));
     for (Sink sink : duties.sinksOf(local)) {
-      Endpoints any = endpoints(duties.sinksToken());
-      Path scratch =
-          Path.of(deployment.process(local.getFirst()).data(), "sink-" + sink.topic().name());
-      var watcher =
-          new LocalLeader(
-              any, localSeatsOf(deployment.layout().hub(0)), "/v1/sinks/" + sink.topic().name());
-      threads.add(
-          new Thread(
-              new VerdictWriter(
-                  sink,
-                  origin(sources, workload),
-                  folder,
-                  scratch,
-                  () -> any.at(allUrls()),
-                  watcher),
-              sink.topic().name()));
+      String name = sink.topic().name();
+      Duty.Maker writer =
+          () -> writer(sink, endpoints(duties.sinksToken()), origin(sources, workload));
+      threads.add(new Thread(new Duty("The sink " + name, writer), name));
     }
     threads.forEach(Thread::start);
+  }
+
+  private VerdictWriter writer(Sink sink, Endpoints any, SinkHistory.Origin origin) {
+    String name = sink.topic().name();
+    Path scratch = Path.of(deployment.process(local.getFirst()).data(), "sink-" + name);
+    var watcher =
+        new LocalLeader(any, localSeatsOf(deployment.layout().hub(0)), "/v1/sinks/" + name);
+    return new VerdictWriter(
+        sink, origin, Path.of(deployment.rules()), scratch, () -> any.at(allUrls()), watcher);
   }
 
   private SinkHistory.Origin origin(Sources sources, WorkloadFolder workload) {

@@ -24,11 +24,13 @@ final class CursorTopic {
   private static final Logger LOG = LoggerFactory.getLogger(CursorTopic.class);
   private static final byte[] KEY = "cursor".getBytes(UTF_8);
 
+  private final SinkTopics topics;
   private final WrittenTopic verdicts;
   private final SinkTopics.Made own;
   private long lastNumber;
 
   CursorTopic(SinkTopics topics) throws InterruptedException {
+    this.topics = topics;
     verdicts = topics.verdicts();
     own = topics.compacted(nameFor(verdicts.name()));
   }
@@ -42,12 +44,21 @@ final class CursorTopic {
     return new CursorStamp(++lastNumber, own.id(), cursor);
   }
 
-  /** In the open transaction. */
-  void send(CursorStamp stamp, Producer<byte[], byte[]> producer) {
+  /**
+   * In the open transaction, which must not be committed if this throws. Brokers make a deleted
+   * topic again for a producer, and a cursor in that one would undo the deletion.
+   */
+  void send(CursorStamp stamp, Producer<byte[], byte[]> producer) throws InterruptedException {
     byte[] text = stamp.cursor().toString().getBytes(UTF_8);
     var _ =
         producer.send(
             new ProducerRecord<>(own.topic().name(), 0, KEY, text, List.of(stamp.toHeader())));
+    producer.flush();
+    requireUndeleted();
+  }
+
+  void requireUndeleted() throws InterruptedException {
+    topics.requireStillThere(own);
   }
 
   /** The last that was committed. Any earlier writer must have been fenced. */

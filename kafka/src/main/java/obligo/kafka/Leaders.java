@@ -86,6 +86,12 @@ record Leaders(
     return newest.leaderships().equals(earlier.newest.leaderships());
   }
 
+  /** Whether a broker with a replica is out of service. */
+  boolean isAnyAway() {
+    return newest.partitions().values().stream()
+        .anyMatch(it -> !newest.listed().keySet().containsAll(it.all()));
+  }
+
   /** It grows with each election. */
   long sumOfEpochs() {
     return newest.partitions().values().stream().mapToLong(it -> it.leadership().epoch()).sum();

@@ -13,13 +13,18 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import obligo.sources.ReadMessages;
 import obligo.sources.TopicPosition;
+import obligo.sources.TopicPost;
 import obligo.sources.TopicPost.Part;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 
-/** Looks whether the brokers still hold, before the saved offsets, the messages that were read. */
+/**
+ * Looks whether the brokers still hold, before the saved offsets, the messages that were read. A
+ * broker that lost some has begun a new leadership since, so every message of that one is unread,
+ * whatever its timestamp.
+ */
 record ReplacedMessages(Clients clients, TopicFacts facts, TopicPosition saved) {
   /** A loss for each partition that holds others, or fewer. */
   List<Part> losses() throws InterruptedException {
@@ -38,13 +43,16 @@ record ReplacedMessages(Clients clients, TopicFacts facts, TopicPosition saved) 
         withoutLast.put(number, offset(number));
       }
     }
-    lost.addAll(withAnotherLast(tails));
+    Map<Integer, Integer> replacingEpochs = new HashMap<>();
+    lost.addAll(withAnotherLast(tails, replacingEpochs));
     lost.addAll(firstUnread(withoutLast).keySet());
     return lost.stream()
         .map(
             number -> {
               long next = Math.min(offset(number), Objects.requireNonNull(ends.get(number)));
-              return Part.leap(number, offset(number), next, true);
+              int epoch = replacingEpochs.getOrDefault(number, TopicPost.NO_LEADER_EPOCH);
+              return Part.leap(
+                  number, offset(number), noLaterThanItsStart(next, number, epoch), true);
             })
         .toList();
   }
@@ -52,18 +60,31 @@ record ReplacedMessages(Clients clients, TopicFacts facts, TopicPosition saved) 
   /** The same losses, each of which goes back to the first message that cannot have been read. */
   List<Part> backToTheUnread(List<Part> losses) throws InterruptedException {
     var firsts = firstUnread(losses.stream().collect(toMap(Part::partition, Part::next)));
-    return losses.stream()
-        .map(
-            it ->
-                Part.leap(
-                    it.partition(),
-                    it.from(),
-                    firsts.getOrDefault(it.partition(), it.next()),
-                    true))
-        .toList();
+    var ends = facts.ends(losses.stream().map(Part::partition).toList());
+    List<Part> parts = new ArrayList<>();
+    for (Part it : losses) {
+      int number = it.partition();
+      int epoch =
+          Objects.requireNonNull(ends.get(number)).leaderEpoch().orElse(TopicPost.NO_LEADER_EPOCH);
+      long next = firsts.getOrDefault(number, it.next());
+      boolean isSetBack =
+          it.next() < it.from() || epoch < saved.partitions().get(number).leaderEpoch();
+      parts.add(
+          Part.leap(
+              number,
+              it.from(),
+              isSetBack ? noLaterThanItsStart(next, number, epoch) : next,
+              true));
+    }
+    return parts;
   }
 
-  private Set<Integer> withAnotherLast(List<OffsetRange> tails) {
+  private long noLaterThanItsStart(long offset, int partition, int leaderEpoch) {
+    return Math.min(offset, facts.logs().startOf(partition, leaderEpoch).orElse(offset));
+  }
+
+  /** It adds the leader epoch of each message that has taken the very offset of the last. */
+  private Set<Integer> withAnotherLast(List<OffsetRange> tails, Map<Integer, Integer> epochs) {
     Map<Integer, Boolean> differs = new HashMap<>();
     tails.forEach(it -> differs.put(it.partition().partition(), true));
     search(
@@ -71,6 +92,9 @@ record ReplacedMessages(Clients clients, TopicFacts facts, TopicPosition saved) 
         it -> {
           boolean isAnother = !read(it.partition()).endWith(PartitionBuffer.messageOf(it));
           differs.put(it.partition(), isAnother);
+          if (isAnother && it.offset() == read(it.partition()).last()) {
+            it.leaderEpoch().ifPresent(epoch -> epochs.put(it.partition(), epoch));
+          }
           return isAnother;
         });
     differs.values().removeIf(it -> !it);

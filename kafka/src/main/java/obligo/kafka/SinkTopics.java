@@ -80,6 +80,13 @@ final class SinkTopics {
     return new Made(topic, describeNew(name).topicId().toString(), true);
   }
 
+  /** Throws if the topic has been deleted, though a broker may have made another on demand. */
+  void requireStillThere(Made made) throws InterruptedException {
+    if (!describe(made.topic.name()).topicId().toString().equals(made.id)) {
+      throw new UnknownTopicOrPartitionException(made.topic.name() + " has been deleted");
+    }
+  }
+
   /** The answer to its creation has its id only for those who may see its settings. */
   private TopicDescription describeNew(String name) throws InterruptedException {
     for (int tries = 1; tries < TRIES_FOR_A_NEW_TOPIC; tries++) {

@@ -116,7 +116,7 @@ final class TopicFacts implements AutoCloseable {
             partitions.size(),
             policy != null && policy.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT)),
         isSound,
-        new TopicPost.Brokers(trouble, leaders.sumOfEpochs()),
+        new TopicPost.Brokers(trouble, leaders.sumOfEpochs(), leaders.isAnyAway(), 0, 0),
         unwritable.isEmpty()
             ? brokers.doubt()
             : "too few replicas are in sync for producers to write to the partitions "
@@ -139,7 +139,7 @@ final class TopicFacts implements AutoCloseable {
     Map<Integer, Long> appended = new TreeMap<>();
     // Counting only its own sleep, a process that is paused does not blame the brokers.
     for (long sleptMs = 0; ; ) {
-      Optional<Map<Integer, Long>> now = new LogEnds(calls, topic).of(partitions);
+      Optional<Map<Integer, Long>> now = logs().ends(partitions);
       if (now.isEmpty()) {
         return Optional.empty();
       }
@@ -160,6 +160,10 @@ final class TopicFacts implements AutoCloseable {
       TimeUnit.MILLISECONDS.sleep(pauseMs);
       sleptMs += pauseMs;
     }
+  }
+
+  LeadersLogs logs() {
+    return new LeadersLogs(calls, topic);
   }
 
   /** Past any transaction that is open, so a consumer that has come so far waits for none. */

@@ -47,7 +47,7 @@ final class VerdictWriter implements Runnable {
   /** What one attempt writes through. */
   private record Output(
       CursorTopic cursors, SinkHistory history, Producer<byte[], byte[]> producer) {
-    void commit(Cursor after) {
+    void commit(Cursor after) throws InterruptedException {
       CursorStamp stamp = cursors.stamp(after);
       cursors.send(stamp, producer);
       history.commit(stamp);
@@ -223,6 +223,7 @@ final class VerdictWriter implements Runnable {
         markedNanos = System.nanoTime();
       }
       if (hasPassed(BETWEEN_REPORTS, reportedNanos)) {
+        out.cursors.requireUndeleted();
         // A cursor that is refused would have shown by the second.
         note(++reports > 1 ? "" : problem);
         if (!report()) {

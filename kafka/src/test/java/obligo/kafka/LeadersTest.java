@@ -75,6 +75,7 @@ class LeadersTest {
     assertThat(leaders.deposed()).containsExactly(1);
     assertThat(leaders.current()).map(Node::id).isEqualTo(OTHERS);
     assertThat(leaders.isSure()).isTrue();
+    assertThat(leaders.isAnyAway()).isTrue();
   }
 
   /** The brokers in sync are those in service. */

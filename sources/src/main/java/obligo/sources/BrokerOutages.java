@@ -90,6 +90,15 @@ final class BrokerOutages {
     lastSeenMs = afterMs;
   }
 
+  /** A request that a producer sends just now may hang at a broker that is gone. */
+  void awaitHangingRequests() {
+    if (awaited.isEmpty() || awaited.getLast().beganMs + SHORTEST_MS <= lastSeenMs) {
+      // The next is added a second later, so this one stands for that second too.
+      long endsMs = servedMs + SHORTEST_MS + LONGEST_WAIT_MS;
+      awaited.add(new Outage(lastSeenMs, endsMs, endsMs));
+    }
+  }
+
   /**
    * Ends the outages that are over, and returns their backlog. Some of that may still be unread.
    *

@@ -18,6 +18,12 @@ final class BrokerTrouble {
   /** A reader gives up on brokers that are silent, and says so, within this time. */
   private static final long REPORTED_WITHIN_MS = 10_000;
 
+  /**
+   * Kafka's clients ask who leads every five minutes by default ({@code metadata.max.age.ms}), and
+   * that request may hang too.
+   */
+  private static final long PRODUCERS_HEAR_WITHIN_MS = 330_000;
+
   private static final long UNKNOWN = -1;
 
   /** 0 if none has been seen to begin. */
@@ -89,6 +95,12 @@ final class BrokerTrouble {
   /** Whether anything shows that the brokers failed after that time. */
   boolean isAfter(long timeMs) {
     return lasts || untilMs > timeMs;
+  }
+
+  /** Whether a producer that has been idle since the last outage may know only the old leaders. */
+  boolean mayBeNewsAt(long nowMs) {
+    return untilMs - sinceMs > TopicPost.MOST_MS_BETWEEN_ANSWERS
+        && nowMs - untilMs < PRODUCERS_HEAR_WITHIN_MS;
   }
 
   boolean isAGap(Source source) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * are on one machine and of one build, so this has no version.
  *
  * <pre>
- * post    = problem knownId name id partitions isCompacted trouble epochs calmAt backFor answeredAfter watchedFor keptFrom count end* count part*
+ * post    = problem knownId name id partitions isCompacted trouble epochs isAnyAway calmAt backFor answeredAfter watchedFor keptFrom count end* count part*
  * part    = partition from next leaderEpoch followsLoss idleAt count message* wasCompacted
  * message = offset leaderEpoch timestamp isTooLarge hasValue value?
  * </pre>
@@ -76,15 +76,17 @@ public record TopicPost(
    * How the brokers were when this post was made.
    *
    * @param sumOfEpochs of all partitions' leaders, which changes whenever one fails or restarts
+   * @param isAnyAway whether a broker with a replica is out of service
    * @param calmAtMs a time of the node's after which they were open, and had been for longer than a
    *     producer's retry if any trouble was seen before. Or 0
    * @param backForMs how long ago they first answered after the last trouble that was seen, or 0
    */
-  public record Brokers(Trouble trouble, long sumOfEpochs, long calmAtMs, long backForMs) {
+  public record Brokers(
+      Trouble trouble, long sumOfEpochs, boolean isAnyAway, long calmAtMs, long backForMs) {
     public static final Brokers WELL = new Brokers(Trouble.NONE, 0);
 
     public Brokers(Trouble trouble, long sumOfEpochs) {
-      this(trouble, sumOfEpochs, 0, 0);
+      this(trouble, sumOfEpochs, false, 0, 0);
     }
   }
 
@@ -177,7 +179,8 @@ public record TopicPost(
 
   /** See {@link Brokers}. */
   public TopicPost withSightings(long calmAtMs, long backForMs) {
-    var seen = new Brokers(brokers.trouble, brokers.sumOfEpochs, calmAtMs, backForMs);
+    var seen =
+        new Brokers(brokers.trouble, brokers.sumOfEpochs, brokers.isAnyAway, calmAtMs, backForMs);
     return new TopicPost(
         problem, knownId, topic, seen, answeredAfterMs, watchedForMs, keptFromMs, ends, parts);
   }
@@ -189,6 +192,7 @@ public record TopicPost(
     out.writeBool(topic.isCompacted);
     out.writeVarint(List.of(Trouble.values()).indexOf(brokers.trouble));
     out.writeVarint(brokers.sumOfEpochs);
+    out.writeBool(brokers.isAnyAway);
     out.writeVarint(brokers.calmAtMs);
     out.writeVarint(brokers.backForMs);
     out.writeVarint(answeredAfterMs);
@@ -235,6 +239,7 @@ public record TopicPost(
         new Brokers(
             Trouble.values()[in.readBelow(Trouble.values().length)],
             in.readAtMost(Long.MAX_VALUE - 1),
+            in.readBool(),
             in.readAtMost(Long.MAX_VALUE),
             in.readAtMost(Long.MAX_VALUE / 2));
     long answeredAfterMs = in.readAtMost(Long.MAX_VALUE);

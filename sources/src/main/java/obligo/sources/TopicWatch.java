@@ -95,6 +95,9 @@ final class TopicWatch {
           seenMs,
           trouble.isAfter(outages.lastSeenMs()));
     }
+    if (mayIdleProducersHang(post.brokers(), nowMs)) {
+      outages.awaitHangingRequests();
+    }
     live.noteSighting(new Sighting(seenMs, live.sighting().calmMs(), overdue));
     update();
     // While it waits for producers or scans, it may take no message, and so save nothing else.
@@ -104,6 +107,14 @@ final class TopicWatch {
             || (mayTakeNothing && Math.abs(nowMs - savedMs) >= SAVE_EVERY_MS);
     savedMs = isDue ? nowMs : savedMs;
     return isDue;
+  }
+
+  /** One that writes ticks meets a failed broker at once. Another does so with its next record. */
+  private boolean mayIdleProducersHang(TopicPost.Brokers brokers, long nowMs) {
+    return source.requireKafka().ticks() != Source.Ticks.WRITTEN
+        && brokers.isAnyAway()
+        && !offsets.trouble().lasts()
+        && offsets.trouble().mayBeNewsAt(nowMs);
   }
 
   private void addGap(LostTimes.Span outage, long nowMs) {

@@ -33,6 +33,7 @@ class DroppedRecordsTest {
   private TestNode node = new TestNode(TOPIC);
   private boolean cuts;
   private long epochs;
+  private boolean isABrokerAway;
 
   @ParameterizedTest(name = "{0} for {1} s: {2}")
   @CsvSource({
@@ -409,6 +410,25 @@ class DroppedRecordsTest {
     assertGapFrom100sTo(0);
   }
 
+  @ParameterizedTest(name = "with a failover: {0}")
+  @ValueSource(booleans = {false, true})
+  void soIsOneThatWasIdleAndSendsItsNextRecordThereMinutesLater(boolean failsOver) {
+    begin(CUT);
+    readUntil(100_000, 0);
+    failUntil(109_000, Trouble.SILENCE);
+    epochs++;
+    isABrokerAway = true;
+    readUntil(400_000, 0);
+    if (failsOver) {
+      node.failOverFor(0);
+    }
+    readUntil(450_000, 0);
+    write(sale(1, 390_000));
+    readUntil(530_000, 0);
+    assertThat(node.sealedEvents()).containsExactly("1@390000");
+    assertGapFrom100sTo(0);
+  }
+
   /** They are written at 70 s, and halt their partition. Each post has room for ten messages. */
   @ParameterizedTest(name = "{0} of them")
   @ValueSource(ints = {1, 25})
@@ -645,7 +665,7 @@ class DroppedRecordsTest {
         "",
         "id",
         new Description("t", "id", 1, false),
-        new Brokers(trouble, epochs),
+        new Brokers(trouble, epochs, isABrokerAway, 0, 0),
         node.clock(),
         0,
         0,

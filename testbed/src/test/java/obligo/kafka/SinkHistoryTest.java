@@ -161,6 +161,22 @@ class SinkHistoryTest {
   }
 
   @Test
+  void aRunningSinkCommitsNoCursorToATopicThatWasMadeAgainForIt() throws Exception {
+    WrittenTopic topic = create("again");
+    var _ = goOn(topic, Cursor.notBegun(2));
+    try (var producer = topic.clients().producer(List.of())) {
+      var cursors = new CursorTopic(new SinkTopics(topic));
+      producer.initTransactions();
+      broker.admin().deleteTopics(List.of("again.cursor")).all().get();
+      broker.create("again.cursor", 1);
+      producer.beginTransaction();
+      assertThatThrownBy(() -> cursors.send(cursors.stamp(Cursor.notBegun(3)), producer))
+          .hasMessageContaining("again.cursor has been deleted");
+    }
+    assertThat(goOn(topic, Cursor.notBegun(4))).isEmpty();
+  }
+
+  @Test
   void aSinkKnowsItsNewTopicsThoughItMayNotSeeTheirSettings() throws Exception {
     var its = new ResourcePattern(ResourceType.TOPIC, "bare", PatternType.PREFIXED);
     var rights =

@@ -225,7 +225,7 @@ class TopicReadingTest {
   @Test
   @Timeout(300)
   void aReaderGoesBackToTheNewMessagesOfABrokerThatWasPutBackFromACopy() throws Exception {
-    for (String topic : List.of("copied", "shorter")) {
+    for (String topic : List.of("copied", "shorter", "older", "shorter-older")) {
       broker.create(topic, 1);
       write(topic, bornMs, 10, at(bornMs));
     }
@@ -235,6 +235,9 @@ class TopicReadingTest {
     broker.start();
     write("copied", bornMs, 1, at(bornMs));
     write("shorter", bornMs, 5, at(bornMs));
+    write("older", bornMs, 5, at(bornMs));
+    write("shorter-older", bornMs, 5, at(bornMs));
+    Partition older = after(firstPart("older", 14, TopicPost.NO_LEADER_EPOCH));
     Partition shorter = after(firstPart("shorter", 14, TopicPost.NO_LEADER_EPOCH));
     try (TopicReading running = reading("copied")) {
       Partition saved = after(firstPart(running, position(10, TopicPost.NO_LEADER_EPOCH)));
@@ -252,6 +255,10 @@ class TopicReadingTest {
           .isEqualTo(Part.leap(0, 11, 10, true));
       assertThat(firstPart("copied", saved)).isEqualTo(Part.leap(0, 11, 10, true));
       assertThat(firstPart("shorter", shorter)).isEqualTo(Part.leap(0, 15, 10, true));
+      write("older", bornMs - 1000, 20, at(bornMs - 1000));
+      write("shorter-older", bornMs - 1000, 2, at(bornMs - 1000));
+      assertThat(firstPart("older", older)).isEqualTo(Part.leap(0, 15, 10, true));
+      assertThat(firstPart("shorter-older", older)).isEqualTo(Part.leap(0, 15, 10, true));
     }
   }
 

@@ -96,6 +96,11 @@ class KafkaTest {
   @Test
   @Order(1)
   void anIdlePartitionIsWaitedForAndARepeatInAnotherIsDropped() throws Exception {
+    // No source needs the sinks' token, and the sink begins once that is back.
+    Path token = cluster.folder().path().resolve("secrets/kafka-sinks.token");
+    Path aside = Files.move(token, token.resolveSibling("aside"));
+    cluster.processes().connector().orElseThrow().destroyForcibly().waitFor();
+    cluster.processes().tendConnector();
     awaitWaiting(0, "there is no topic plain");
     broker.create("plain", 2);
     write(0, event("ask", 1, -5), event("ask", 1, 1), event("ask", 2, 2), tick(5));
@@ -106,6 +111,7 @@ class KafkaTest {
     write(1, event("ask", 1, 1), event("reply", 1, 1), tick(5));
     awaitVerdicts("a 1 met", "a 2 broken");
     assertThat(source(0).records().repeated()).isOne();
+    Files.move(aside, token);
   }
 
   @Test
