@@ -17,7 +17,9 @@ With `"wait"` and no ticks, a partition that is regular for 10 s and then silent
 
 Take one producer, which writes for 20 s, is silent for 100 s, and writes again. In one run it had nothing to say. In the other it alone was cut off from the brokers, and its sends failed before they were numbered. The brokers hold the same bytes, and answer every question alike. A node that seals the silence gives false verdicts in the second run, and one that does not gives needless `undecided` in the first. The same holds of any later pause, whatever came before it. So only the operator can know, and a default has to guess.
 
-## What is done
+## What was done at first
+
+[The habits are gone again](k7-a-habit-excused-dropped-records.md).
 
 `"ticks"` lets the operator say. With `true` a long hole in a steady partition is always a gap, and with `false` it never is. If it is missing, `LongPauses` takes a partition's first two long pauses for losses, and later ones for its habit. `check` and `status` name each topic that does not state `true`.
 
