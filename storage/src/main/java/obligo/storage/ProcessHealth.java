@@ -41,4 +41,12 @@ public interface ProcessHealth {
   default CompletableFuture<Boolean> isAcknowledgedBy(String process, Duration within) {
     return CompletableFuture.completedFuture(false);
   }
+
+  /**
+   * How long ago any bytes came from another process, even a part of a message. One that is getting
+   * a long message sends some meanwhile, so this stays short while either direction is busy.
+   */
+  default long nanosSinceBytesFrom(String process) {
+    return Long.MAX_VALUE;
+  }
 }

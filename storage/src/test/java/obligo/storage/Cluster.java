@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,6 +27,7 @@ import java.util.stream.Stream;
 import obligo.storage.raft.Peers;
 import obligo.storage.raft.RecoveryBarrier;
 import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
 
 /** The stores of one group in one JVM, joined by a transport that can be cut. */
 final class Cluster<R> implements AutoCloseable {
@@ -34,6 +36,11 @@ final class Cluster<R> implements AutoCloseable {
   /** Opens the replica under test. */
   interface Opener<R> {
     R open(Store store, Group group, Leadership leadership);
+  }
+
+  /** A call is sent once the future has completed, and fails if that does. */
+  interface BeforeCall {
+    CompletableFuture<?> of(int from, int to, Peers.Call call);
   }
 
   static final class NotRunning extends RuntimeException {}
@@ -68,6 +75,11 @@ final class Cluster<R> implements AutoCloseable {
 
   /** The most appends that have been on their way to one seat at once, with such a delay. */
   final AtomicInteger mostAppendsAtOnce = new AtomicInteger();
+
+  volatile BeforeCall beforeCall = (_, _, _) -> CompletableFuture.completedFuture(null);
+
+  /** With none, messages take no time. */
+  volatile @Nullable NarrowLinks links;
 
   final AtomicLong messages = new AtomicLong();
   final AtomicLong bytes = new AtomicLong();
@@ -123,7 +135,7 @@ final class Cluster<R> implements AutoCloseable {
     Store store =
         new Store(
             tuning.apply(settings),
-            (to, _, request) -> callAfterTheDelay(seat, to, request),
+            (to, _, request) -> callOverTheLink(seat, to, request),
             healthOf(seat),
             barriers,
             size ->
@@ -166,6 +178,13 @@ final class Cluster<R> implements AutoCloseable {
       @Override
       public boolean isWarm() {
         return !cold.contains(seat);
+      }
+
+      @Override
+      public long nanosSinceBytesFrom(String process) {
+        return Optional.ofNullable(links)
+            .map(it -> it.stillNanos(seat, group.seats().indexOf(process)))
+            .orElse(Long.MAX_VALUE);
       }
 
       @Override
@@ -311,6 +330,23 @@ final class Cluster<R> implements AutoCloseable {
       throw new NotRunning();
     }
     return process;
+  }
+
+  private CompletableFuture<byte[]> callOverTheLink(int from, String process, byte[] request) {
+    int to = group.seats().indexOf(process);
+    // A request begins with its group and its kind, each in one byte here.
+    return beforeCall
+        .of(from, to, Peers.Call.values()[request[1]])
+        .thenCompose(_ -> carry(from, to, request))
+        .thenCompose(_ -> callAfterTheDelay(from, process, request))
+        .thenCompose(reply -> carry(to, from, reply));
+  }
+
+  private CompletableFuture<byte[]> carry(int from, int to, byte[] message) {
+    NarrowLinks narrow = links;
+    return narrow == null
+        ? CompletableFuture.completedFuture(message)
+        : narrow.carry(from, to, message);
   }
 
   private CompletableFuture<byte[]> callAfterTheDelay(int from, String process, byte[] request) {

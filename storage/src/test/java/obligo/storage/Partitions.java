@@ -30,6 +30,7 @@ final class Partitions {
     private final LongConsumer beforeVerdict;
     private final LongSupplier unreadable;
     private long next;
+    private int stateBytes = Long.BYTES;
 
     Counter(LongConsumer beforeVerdict, LongSupplier unreadable) {
       this.beforeVerdict = beforeVerdict;
@@ -51,7 +52,7 @@ final class Partitions {
 
     @Override
     public ByteRope save() {
-      return ByteRope.of(bytes(next));
+      return ByteRope.of(Arrays.copyOf(bytes(next), stateBytes));
     }
 
     @Override
@@ -76,6 +77,16 @@ final class Partitions {
         () -> {
           atStart.run();
           return new Counter(_ -> {}, () -> -1);
+        });
+  }
+
+  static Cluster<LogPartition> withStateOf(Path root, int bytes) {
+    return cluster(
+        root,
+        () -> {
+          var counter = new Counter(_ -> {}, () -> -1);
+          counter.stateBytes = bytes;
+          return counter;
         });
   }
 

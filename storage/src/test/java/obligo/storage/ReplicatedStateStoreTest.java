@@ -11,8 +11,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import obligo.formats.BatchBytes;
 import obligo.model.BadInput;
@@ -26,6 +28,7 @@ import obligo.state.StoreClosed;
 import obligo.state.Table;
 import obligo.storage.journal.Frontier;
 import obligo.storage.journal.SurvivorReader;
+import obligo.storage.raft.Peers;
 import obligo.storage.state.ScratchStore;
 import obligo.storage.state.StoreFolder;
 import org.apache.ratis.util.FileUtils;
@@ -116,6 +119,69 @@ class ReplicatedStateStoreTest {
     Cluster.await("seat 0 reads all rows", () -> cluster.leader() == 0 && readsAll());
     save(1);
     assertThat(commitsIn(open())).isEqualTo(commits);
+  }
+
+  @Test
+  void onADiskThatIsShortAStoreThatIsTooOldGoesBeforeAnotherComes() throws Exception {
+    start(3);
+    saveAndTrim();
+    cluster.kill(0);
+    cluster.backUp(0);
+    cluster.start(0);
+    awaitServing(0);
+    saveAndTrim();
+    cluster.kill(0);
+    befall(Mishap.OLD_STORE, 0);
+    var hadBoth = new AtomicBoolean();
+    cluster.beforeCall =
+        (from, _, call) -> {
+          if (from == 0 && call == Peers.Call.STORE && !fetchedFilesAt(0).isEmpty()) {
+            hadBoth.compareAndSet(false, Files.exists(storeAt(0)));
+          }
+          return CompletableFuture.completedFuture(null);
+        };
+    cluster.tuning = settings -> settings.withReserveBytes(Long.MAX_VALUE);
+
+    cluster.start(0);
+
+    awaitServing(0);
+    assertThat(hadBoth).isFalse();
+    assertThat(commitsAt(0)).isEqualTo(commits);
+  }
+
+  @Test
+  void aFetchGoesOnFromWhereALinkOrARestartBrokeItOff() throws Exception {
+    start(3);
+    saveAndTrim();
+    cluster.kill(0);
+    befall(Mishap.LOST_STORE, 0);
+    var refused = new AtomicInteger();
+    cluster.beforeCall =
+        (from, _, call) ->
+            from == 0
+                    && call == Peers.Call.STORE
+                    && !fetchedFilesAt(0).isEmpty()
+                    && refused.incrementAndGet() > 0
+                ? CompletableFuture.failedFuture(new IOException("the link is down"))
+                : CompletableFuture.completedFuture(null);
+    cluster.start(0);
+    Cluster.await("it has tried again", () -> refused.get() > 3);
+    cluster.kill(0);
+    Path table = fetchedFilesAt(0).getFirst();
+    Path secondLink = Files.createLink(root.resolve("fetched"), table);
+    cluster.beforeCall = (_, _, _) -> CompletableFuture.completedFuture(null);
+
+    cluster.start(0);
+
+    awaitServing(0);
+    assertThat(Files.isSameFile(secondLink, storeAt(0).resolve(table.getFileName()))).isTrue();
+    assertThat(commitsAt(0)).isEqualTo(commits);
+  }
+
+  private List<Path> fetchedFilesAt(int seat) {
+    return cluster.files(seat, ".*\\.sst").stream()
+        .filter(file -> file.toString().contains("state-incoming"))
+        .toList();
   }
 
   @ParameterizedTest

@@ -31,4 +31,9 @@ record HostHealth(Jvm jvm, Links copy) implements ProcessHealth {
   public CompletableFuture<Boolean> isAcknowledgedBy(String process, Duration within) {
     return copy.isAcknowledgedBy(process, within);
   }
+
+  @Override
+  public long nanosSinceBytesFrom(String process) {
+    return copy.nanosSinceBytesFrom(process);
+  }
 }

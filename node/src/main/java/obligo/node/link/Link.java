@@ -34,6 +34,7 @@ final class Link {
   private boolean isReviewDue;
   private boolean hasBeenUp;
   private boolean wasAway;
+  private volatile long readNanos = System.nanoTime() - Duration.ofDays(1).toNanos();
   private long turnedNanos = System.nanoTime() - CROSSING.toNanos();
 
   Link(Links links, String peer) {
@@ -68,6 +69,16 @@ final class Link {
 
   boolean isAcknowledged(Duration lately) {
     return current != null && current.isAcknowledged(lately);
+  }
+
+  void noteRead() {
+    readNanos = System.nanoTime();
+    links.protocol().afterRead(peer);
+  }
+
+  /** Any thread may ask. */
+  long nanosSinceRead() {
+    return System.nanoTime() - readNanos;
   }
 
   void connect() {

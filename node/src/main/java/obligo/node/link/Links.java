@@ -10,7 +10,6 @@ import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -73,7 +72,7 @@ public final class Links implements AutoCloseable {
           new ThreadPoolExecutor.CallerRunsPolicy());
 
   private final HandshakeQueue handshakes = new HandshakeQueue(this::after);
-  private final Map<String, Link> links = new HashMap<>();
+  private final Map<String, Link> links = new ConcurrentHashMap<>();
 
   // Other threads read these two, to know whether a link is up without waiting for ours.
   private final Set<String> connected = ConcurrentHashMap.newKeySet();
@@ -145,6 +144,12 @@ public final class Links implements AutoCloseable {
       answer.complete(false);
     }
     return answer;
+  }
+
+  /** See {@link obligo.storage.ProcessHealth#nanosSinceBytesFrom}. Any thread may ask. */
+  public long nanosSinceBytesFrom(String peer) {
+    Link link = links.get(peer);
+    return link == null ? Long.MAX_VALUE : link.nanosSinceRead();
   }
 
   /** Drops the connection to a process that has moved. */
@@ -268,10 +273,11 @@ public final class Links implements AutoCloseable {
       @Override
       protected void initChannel(Channel channel) {
         int maxBodyBytes = protocol().maxBodyBytes();
+        int maxWaitingBytes = protocol().maxWaitingBytes();
         Sockets.configure(channel);
         channel
             .config()
-            .setWriteBufferWaterMark(new WriteBufferWaterMark(maxBodyBytes, maxBodyBytes));
+            .setWriteBufferWaterMark(new WriteBufferWaterMark(maxWaitingBytes, maxWaitingBytes));
         // It notes the trust first, so that it never takes an older handshake for that trust's.
         var connection = new Connection(Links.this, channel, dialledFor);
         String dialled = dialledFor == null ? null : dialledFor.peer();

@@ -3,10 +3,12 @@ package obligo.node.link;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import obligo.model.BadInput;
 import obligo.node.link.Frames.Frame;
 import obligo.storage.Transport;
@@ -22,6 +24,12 @@ public final class RpcProtocol implements Transport {
   private static final int FAILURE = 2;
   private static final int MAX_OPEN_CALLS = 4096;
   private static final byte[] EMPTY = {};
+
+  /** Each group that two processes share may have a full window of appends waiting. */
+  private static final int MAX_WAITING_BYTES = 8 * MAX_MESSAGE_BYTES;
+
+  private static final Duration BETWEEN_SIGNS_OF_LIFE = Duration.ofMillis(100);
+  private static final Duration PING_AWAITED = Duration.ofSeconds(3);
 
   /** Answers the calls of other processes. It must not block. */
   @FunctionalInterface
@@ -87,6 +95,11 @@ public final class RpcProtocol implements Transport {
   private final class Inbound implements Protocol {
     private final Service service;
 
+    /** For each peer, since when bytes have come that complete no frame and have had no answer. */
+    private final Map<String, Long> partlySinceNanos = new HashMap<>();
+
+    private boolean hasDelivered;
+
     Inbound(Service service) {
       this.service = service;
     }
@@ -97,7 +110,27 @@ public final class RpcProtocol implements Transport {
     }
 
     @Override
+    public int maxWaitingBytes() {
+      return MAX_WAITING_BYTES;
+    }
+
+    /** Lets the sender of a frame that is long on its way hear that this process is reading it. */
+    @Override
+    public void afterRead(String peer) {
+      long now = System.nanoTime();
+      if (hasDelivered) {
+        hasDelivered = false;
+        partlySinceNanos.remove(peer);
+      } else if (now - partlySinceNanos.computeIfAbsent(peer, _ -> now)
+          > BETWEEN_SIGNS_OF_LIFE.toNanos()) {
+        partlySinceNanos.put(peer, now);
+        var _ = ping(peer).orTimeout(PING_AWAITED.toMillis(), TimeUnit.MILLISECONDS);
+      }
+    }
+
+    @Override
     public void receive(String peer, Connection via, Frame frame) {
+      hasDelivered = true;
       long number = frame.tag() >>> 2;
       switch ((int) (frame.tag() & 3)) {
         case REQUEST -> serve(peer, via, number, frame.body());

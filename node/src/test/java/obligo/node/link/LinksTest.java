@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -21,6 +23,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -410,6 +414,53 @@ class LinksTest {
 
     b.close();
     Await.until("it is not", () -> !links.isAcknowledgedBy("b", Duration.ofMillis(10)).join());
+  }
+
+  @Test
+  void bothEndsHearBytesWhileALongRequestIsOnItsWay() throws Exception {
+    Links a = network.links("a", network.secrets, Network.DIGEST, it -> it.equals("b") ? "c" : it);
+    RpcProtocol calls = calls(a, ECHO);
+    Links b = network.links("b");
+    calls(b, ECHO);
+    var passes = new Semaphore(1 << 20);
+    try (var threads = Executors.newCachedThreadPool();
+        var relay = new ServerSocket()) {
+      relay.setReuseAddress(true);
+      relay.bind(network.address("c"));
+      var connected = calls.ping("b");
+      try (Socket toA = relay.accept();
+          var toB = new Socket(network.address("b").getAddress(), network.address("b").getPort())) {
+        var _ = threads.submit(() -> toB.getInputStream().transferTo(toA.getOutputStream()));
+        var _ = threads.submit(() -> pass(toA.getInputStream(), toB.getOutputStream(), passes));
+        var _ = connected.join();
+        passes.drainPermits();
+        var reply = calls.call("b", 0, new byte[Transport.MAX_MESSAGE_BYTES]);
+        long late = System.nanoTime() + Duration.ofMillis(500).toNanos();
+
+        Await.until(
+            "both have heard bytes long after the call began",
+            () -> {
+              passes.release();
+              long sinceLate = System.nanoTime() - late;
+              return a.nanosSinceBytesFrom("b") < sinceLate
+                  && b.nanosSinceBytesFrom("a") < sinceLate;
+            });
+
+        assertThat(reply).isNotDone();
+      } finally {
+        passes.release(1 << 20);
+      }
+    }
+  }
+
+  /** Passes on a few bytes for each permit. */
+  private static boolean pass(InputStream in, OutputStream out, Semaphore permits)
+      throws IOException, InterruptedException {
+    byte[] some = new byte[32];
+    for (int length; (length = in.read(some)) > 0; out.write(some, 0, length)) {
+      permits.acquire();
+    }
+    return true;
   }
 
   private static RpcProtocol calls(Links links, RpcProtocol.Service service) {

@@ -127,7 +127,7 @@ public final class Archive implements AutoCloseable {
   }
 
   public synchronized long first() {
-    return sealed.first().count();
+    return catalog().first().count();
   }
 
   public synchronized long end() {
@@ -167,7 +167,9 @@ public final class Archive implements AutoCloseable {
         : new LogPosition(count, read(count - 1, 0).getFirst().history());
   }
 
+  /** The supervisor drops verdicts too, when it needs their room. */
   private synchronized Catalog catalog() {
+    sealed = sealed.notBefore(disk.snapshot().catalog().first());
     return sealed;
   }
 
@@ -220,7 +222,7 @@ public final class Archive implements AutoCloseable {
       growing = new Index(chunk.end());
       out = new FileOutputStream(disk.chunkFile(chunk.end()).toFile());
     }
-    sealed = sealed.keeping(Math.min(keepBytes, sealed.bytesAfter(keepAfter, disk)), disk, repairs);
+    sealed = catalog().retaining(keepBytes, keepAfter, disk, repairs);
     summaries.follow(sealed);
     return sealed;
   }
@@ -279,7 +281,7 @@ public final class Archive implements AutoCloseable {
         throw CursorRefused.olderThan(first());
       }
       unsealed = number >= growing.first() ? growing.runFrom(number, maxBytes) : null;
-      catalog = sealed;
+      catalog = catalog();
     }
     if (unsealed != null) {
       return read(unsealed);

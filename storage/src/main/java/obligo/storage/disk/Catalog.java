@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.LogPosition;
@@ -65,30 +66,58 @@ public record Catalog(List<ArchiveFile> roots, Boundary first, Boundary end) {
         List.copyOf(files), first, new Boundary(after, end.offset() + chunk.bytes()));
   }
 
-  /** Without the chunks that are not needed to keep so much. The newest always stays. */
-  Catalog keeping(long bytes, ReplicaFolder disk, Archive.Repairs repairs) {
-    long offset = end.offset() - bytes;
-    if (offset <= first.offset()) {
-      return this;
-    }
-    ArchiveFile file = lastFrom(roots, Boundary::offset, offset);
+  /**
+   * Without the chunks that are not needed to keep so much, or have had no verdict after a time.
+   * The newest always stays.
+   */
+  public Catalog retaining(long bytes, Instant after, ReplicaFolder disk, Archive.Repairs repairs) {
+    long offset = offsetKeeping(Math.min(bytes, bytesAfter(after, disk)));
+    List<ArchiveFile> path = new ArrayList<>();
+    Visitor lists =
+        file -> {
+          path.add(file);
+          return disk.filesListedIn(file);
+        };
     try {
-      while (!file.isChunk() && !disk.isLost(file)) {
-        file = lastFrom(disk.filesListedIn(file), Boundary::offset, offset);
-      }
+      return notBefore(boundaryAt(offset, lists));
     } catch (IOException e) {
       // More is kept until the list has been mended.
-      repairs.refetch(file.namedAfter());
+      repairs.refetch(path.getLast().namedAfter());
       return this;
     }
-    return new Catalog(roots, file.start(), end);
+  }
+
+  /** The offset of the oldest of so many latest bytes, and at least of one. */
+  public long offsetKeeping(long bytes) {
+    return end.offset() - Math.max(1, bytes);
+  }
+
+  /** Where the chunk with that byte begins, or else the nearer end of what is kept. */
+  public Boundary boundaryAt(long offset, Visitor lists) throws IOException {
+    if (offset >= end.offset()) {
+      return end;
+    }
+    Boundary start = first;
+    for (List<ArchiveFile> files = roots; offset > first.offset() && !files.isEmpty(); ) {
+      ArchiveFile file = lastFrom(files, Boundary::offset, offset);
+      start = file.start();
+      files = lists.visit(file);
+    }
+    return start;
+  }
+
+  /** Without what comes before a boundary between its chunks. Any other changes nothing. */
+  Catalog notBefore(Boundary boundary) {
+    return boundary.count() > first.count() && boundary.count() <= end.count()
+        ? new Catalog(roots, boundary, end)
+        : this;
   }
 
   /**
    * The bytes from the oldest chunk on that was written to after a time. A copy that was fetched
    * counts from then, so none is ever taken for older than it is.
    */
-  long bytesAfter(Instant time, ReplicaFolder disk) {
+  private long bytesAfter(Instant time, ReplicaFolder disk) {
     long verdict = first.count();
     long offset = first.offset();
     try {
@@ -158,13 +187,20 @@ public record Catalog(List<ArchiveFile> roots, Boundary first, Boundary end) {
 
   /** Shows the files that are kept, oldest first. */
   public void walk(Visitor visitor) throws IOException {
-    walk(roots, visitor);
+    walk(roots, visitor, UnaryOperator.identity());
   }
 
-  private void walk(List<ArchiveFile> files, Visitor visitor) throws IOException {
-    for (ArchiveFile file : files) {
+  /** The same, newest first. */
+  public void walkBackward(Visitor visitor) throws IOException {
+    walk(roots, visitor, List::reversed);
+  }
+
+  private void walk(
+      List<ArchiveFile> files, Visitor visitor, UnaryOperator<List<ArchiveFile>> order)
+      throws IOException {
+    for (ArchiveFile file : order.apply(files)) {
       if (file.end() > first.count()) {
-        walk(visitor.visit(file), visitor);
+        walk(visitor.visit(file), visitor, order);
       }
     }
   }

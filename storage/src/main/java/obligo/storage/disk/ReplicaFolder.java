@@ -9,6 +9,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -32,6 +33,8 @@ import org.slf4j.LoggerFactory;
  * sealed/                the older files of a long log, which Ratis no longer has
  * held/                  second links to Ratis's files, while it starts
  * incoming/              a fetched snapshot that is not yet installed, and its files
+ * lent/SEAT/             second links to a snapshot and its shelves, while that seat fetches them
+ * dropped-*              where the archive begins, until the snapshot says so too
  * damaged/               what was last found damaged, for an operator to look at
  * lost/                  files that cannot be read, and those of the archive whose loss was accepted
  * </pre>
@@ -45,7 +48,10 @@ public final class ReplicaFolder {
 
   private final Path root;
   private final Path archive;
-  private final Path incoming;
+  private final IncomingFolder incoming;
+  private final LentFiles lent;
+  private final DropMark dropMark;
+  private final Path damagedFolder;
   private final Path sealedLog;
   private final Path log;
   private final Path held;
@@ -63,12 +69,16 @@ public final class ReplicaFolder {
   public ReplicaFolder(Path root, RaftGroupId group) {
     this.root = root;
     this.archive = root.resolve("archive");
-    this.incoming = root.resolve("incoming");
+    Path fetched = root.resolve("incoming");
+    this.incoming = new IncomingFolder(fetched);
+    this.lent = new LentFiles(this, root.resolve("lent"));
+    this.dropMark = new DropMark(root);
+    this.damagedFolder = root.resolve("damaged");
     this.sealedLog = root.resolve("sealed");
     this.log = ratisRoot().resolve(group.getUuid().toString()).resolve("current");
     this.logNames = new FolderSyncs(log, DurableFiles::sync);
     this.held = root.resolve("held");
-    this.shelf = new ShelfFolder(root, incoming);
+    this.shelf = new ShelfFolder(root, fetched);
   }
 
   public Path root() {
@@ -110,7 +120,7 @@ public final class ReplicaFolder {
   }
 
   public Path incomingPathOf(ArchiveFile file) {
-    return incoming.resolve(pathOf(file).getFileName());
+    return incoming.pathOf(pathOf(file), file.checksum());
   }
 
   public List<ArchiveFile> filesListedIn(ArchiveFile file) throws IOException {
@@ -145,8 +155,23 @@ public final class ReplicaFolder {
     return shelf;
   }
 
-  public Path incomingSnapshot() {
-    return incoming.resolve("snapshot");
+  public IncomingFolder incoming() {
+    return incoming;
+  }
+
+  public LentFiles lent() {
+    return lent;
+  }
+
+  /** Where a file of the archive or shelves lies if it was set aside with a damaged snapshot. */
+  public Path setAsideFrom(Path file) {
+    return damagedFolder.resolve(root.relativize(file));
+  }
+
+  /** Comes once those that another replica's snapshot names have been taken back. */
+  public void deleteFilesSetAside() throws IOException {
+    FileUtils.deleteFully(setAsideFrom(archive));
+    FileUtils.deleteFully(setAsideFrom(shelf.folder()));
   }
 
   /** The last snapshot that was saved, without its state. */
@@ -197,6 +222,24 @@ public final class ReplicaFolder {
     return bytes;
   }
 
+  /** Comes before {@link #recover}. On a full disk it applies a retention, or gives up a fetch. */
+  public void makeRoomToStart(UnaryOperator<Catalog> retention) throws IOException {
+    if (DurableFiles.exists(snapshotFile()) && isFull()) {
+      Optional<Snapshot> saved = Snapshot.decode(Files.readAllBytes(snapshotFile()));
+      if (saved.isPresent()) {
+        remember(saved.get());
+        dropBefore(retention.apply(snapshot.catalog().notBefore(dropMark.read())).first());
+      }
+    }
+    if (DurableFiles.exists(root) && isFull()) {
+      incoming.clear();
+    }
+  }
+
+  private boolean isFull() {
+    return freeBytes() < ROOM_TO_START_BYTES;
+  }
+
   /**
    * Leaves only what is intact, and gives the snapshot. To the barrier this is just an old disk.
    */
@@ -210,11 +253,12 @@ public final class ReplicaFolder {
   }
 
   private Snapshot recover(boolean trustsTheSnapshot) throws IOException {
-    for (Path directory : List.of(archive, incoming, sealedLog, log, held)) {
+    for (Path directory : List.of(archive, sealedLog, log, held)) {
       Files.createDirectories(directory);
     }
     deleteDrafts();
-    if (freeBytes() < ROOM_TO_START_BYTES) {
+    lent.endAll();
+    if (isFull()) {
       throw new IOException("the disk under " + root + " is full");
     }
     new HeldLog(held, log).putBack();
@@ -224,18 +268,19 @@ public final class ReplicaFolder {
     // The snapshot's name may not be durable yet, and the log that it replaces is about to go.
     DurableFiles.sync(root);
     recoveredTerm = new Salvage(log, sealedLog, snapshot, damaged, syncs).run();
+    dropBefore(dropMark.read());
     keepInArchive(snapshot.catalog()::keeps);
     shelf.keepOnly(snapshot.shelf());
     for (Path directory :
         List.of(log, sealedLog, log.resolve(".."), ratisRoot(), root, root.resolve(".."))) {
       DurableFiles.sync(directory);
     }
-    return loaded;
+    return loaded.notBefore(snapshot.catalog().first());
   }
 
   /** A sync of these may have failed, and then they read as whole though the disk lacks them. */
   private void deleteDrafts() throws IOException {
-    deleteFrom(incoming, _ -> true);
+    incoming.keepFinished();
     for (Path directory : List.of(log, sealedLog, held)) {
       deleteFrom(directory, file -> file.toString().endsWith(".next"));
     }
@@ -280,10 +325,34 @@ public final class ReplicaFolder {
   }
 
   /** Makes a snapshot durable with its archive, and deletes the files that it has dropped. */
-  public void save(Snapshot next) throws IOException {
+  public void save(Snapshot due) throws IOException {
+    Snapshot next = due.notBefore(snapshot.catalog().first());
     next.catalog().walk(this::syncIfNew);
     shelf.syncAll(next.shelf(), snapshot.shelf());
     replaceSnapshot(next);
+    incoming.dropOutlived(next);
+  }
+
+  /** Deletes the verdicts before a boundary between the saved chunks. It needs no room to begin. */
+  public void dropBefore(Boundary first) throws IOException {
+    Snapshot rest = snapshot.notBefore(first);
+    if (rest.catalog().equals(snapshot.catalog())) {
+      return;
+    }
+    dropMark.set(first);
+    snapshot = rest;
+    keepInArchive(verdict -> verdict >= first.count());
+    // If it is damaged, the mark stays until another is saved.
+    Optional<Snapshot> saved = Snapshot.decode(Files.readAllBytes(snapshotFile()));
+    if (saved.isPresent()) {
+      writeSnapshot(saved.get().notBefore(first));
+    }
+  }
+
+  private void writeSnapshot(Snapshot next) throws IOException {
+    DurableFiles.replace(snapshotFile(), next.encode());
+    remember(next);
+    dropMark.clear();
   }
 
   /** The content of its archive's files must be durable already. */
@@ -292,8 +361,7 @@ public final class ReplicaFolder {
     ShelfManifest before = snapshot.shelf();
     DurableFiles.sync(archive);
     shelf.syncNames();
-    DurableFiles.replace(snapshotFile(), next.encode());
-    remember(next);
+    writeSnapshot(next);
     shelf.deleteOutlived(next.shelf(), before);
     if (catalog.first().count() > 0) {
       keepInArchive(verdict -> verdict >= catalog.first().count());
@@ -344,10 +412,10 @@ public final class ReplicaFolder {
     fetched.catalog().walk(this::adoptIfFetched);
     shelf.adoptAll(fetched.shelf(), snapshot.shelf());
     replaceSnapshot(fetched);
-    deleteFrom(incoming, _ -> true);
+    incoming.clear();
   }
 
-  /** A download that a crash cut short may have left a part of a file that was not fetched now. */
+  /** One that was not fetched is in the archive already, with all that it lists. */
   private List<ArchiveFile> adoptIfFetched(ArchiveFile file) throws IOException {
     Path copy = incomingPathOf(file);
     if (!file.seemsWholeIn(copy)) {
@@ -384,7 +452,7 @@ public final class ReplicaFolder {
 
   /** Where one recovery puts what it cannot use, in place of what an earlier one put there. */
   final class Damaged {
-    private final Path directory = root.resolve("damaged");
+    private final Path directory = damagedFolder;
     private boolean begun;
 
     void setAside(Path file) throws IOException {

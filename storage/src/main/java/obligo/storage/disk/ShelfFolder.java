@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -99,18 +100,27 @@ public final class ShelfFolder {
     if (!DurableFiles.exists(folder)) {
       return;
     }
-    Set<String> kept = new HashSet<>();
-    for (ShelfManifest manifest : needed) {
-      manifest.files().forEach(file -> kept.add(nameOf(file)));
-    }
+    Set<String> kept = namesIn(needed);
     ReplicaFolder.deleteFrom(
         folder,
         path -> {
-          Matcher name = NAME.matcher(path.getFileName().toString());
-          return name.matches()
-              && Long.parseLong(name.group(1)) < number
-              && !kept.contains(name.group());
+          String name = path.getFileName().toString();
+          return numberIn(name).orElse(number) < number && !kept.contains(name);
         });
+  }
+
+  static Set<String> namesIn(ShelfManifest... manifests) {
+    Set<String> names = new HashSet<>();
+    for (ShelfManifest manifest : manifests) {
+      manifest.files().forEach(file -> names.add(nameOf(file)));
+    }
+    return names;
+  }
+
+  /** Empty unless a shelf's file could have that name. */
+  static OptionalLong numberIn(String name) {
+    Matcher parts = NAME.matcher(name);
+    return parts.matches() ? OptionalLong.of(Long.parseLong(parts.group(1))) : OptionalLong.empty();
   }
 
   Path folder() {

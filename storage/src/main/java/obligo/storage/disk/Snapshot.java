@@ -52,6 +52,11 @@ public record Snapshot(
     return new Snapshot(last, catalog, state, shelf, LeaderChain.leaderOf(entry));
   }
 
+  /** Without the verdicts before a boundary between its chunks. */
+  public Snapshot notBefore(Boundary first) {
+    return new Snapshot(last, catalog.notBefore(first), state, shelf, leader);
+  }
+
   public boolean isNone() {
     return last.getIndex() < 0;
   }

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -68,15 +69,25 @@ final class FailureDetector {
 
   /**
    * Whether a leader has sent no entries for too long, whatever its machine says. A starved one
-   * still gives a pulse now and then. One that gives none for longer than a collection could take
-   * is frozen.
+   * still gives a pulse now and then, and one behind a narrow link some bytes. One that gives
+   * neither for longer than a collection could take is frozen.
+   *
+   * @param mayBeOnTheirWay whether the link may still hold entries back
    */
-  boolean isOverdue(int seat, long silenceNanos) {
+  boolean isOverdue(int seat, long silenceNanos, BooleanSupplier mayBeOnTheirWay) {
     Long heard = heardNanos.get(seat);
-    long stillNanos =
-        heard == null ? silenceNanos : Math.min(silenceNanos, System.nanoTime() - heard);
+    long stillNanos = Math.min(silenceNanos, peers.linkDelay().stillNanos(seat));
+    if (heard != null) {
+      stillNanos = Math.min(stillNanos, System.nanoTime() - heard);
+    }
     int stretch = Math.max(LEAST_STRETCH, Math.ceilDiv(slowdown(), COLLECTIONS_IN_A_TIMEOUT));
-    return silenceNanos > longestSilence().toNanos() || stillNanos > stretch * timeout.toNanos();
+    return stillNanos > stretch * timeout.toNanos()
+        || (silenceNanos > longestSilence().toNanos() && !mayBeOnTheirWay.getAsBoolean());
+  }
+
+  /** Completes once a leader has had the time to send a heartbeat, and that has had to arrive. */
+  CompletableFuture<?> allowForAHeartbeat(int seat) {
+    return peers.linkDelay().allow(seat, timeout);
   }
 
   /** Keeps the others told while anybody is slowed down, since later it may be unable to. */
@@ -95,12 +106,15 @@ final class FailureDetector {
     return peers.await(seat, send(seat), reply -> note(seat, reply));
   }
 
-  /** Whether the seat gives an answer that will do, or gives none while its machine does. */
+  /** Whether the seat gives an answer that will do, or none while its machine or link is alive. */
   boolean isThere(int seat, Predicate<Pulse> willDo) {
     CompletableFuture<Boolean> answer = send(seat).thenApply(it -> willDo.test(note(seat, it)));
     return answer
         .applyToEither(
-            health.isAcknowledgedBy(peers.group().seats().get(seat), probeTime()), it -> it)
+            health
+                .isAcknowledgedBy(peers.group().seats().get(seat), probeTime())
+                .thenApply(is -> is || peers.linkDelay().stillNanos(seat) < timeout.toNanos()),
+            it -> it)
         .exceptionally(_ -> false)
         .join();
   }
@@ -114,6 +128,10 @@ final class FailureDetector {
 
   CompletableFuture<ByteReader> send(int seat) {
     return peers.send(seat, Peers.Call.PULSE, own(0)::write);
+  }
+
+  CompletableFuture<byte[]> sendWithoutTimeout(int seat) {
+    return peers.sendWithoutTimeout(seat, Peers.Call.PULSE, own(0)::write);
   }
 
   private Pulse own(long termLed) {

@@ -1,6 +1,7 @@
 package obligo.storage.raft;
 
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The leader that a replica last heard from. Ratis forgets its leader whenever its own timer runs
@@ -9,7 +10,11 @@ import java.util.OptionalInt;
 final class FollowedLeader {
   private record Leader(int seat, long term, long appends, boolean isGone) {}
 
+  /** The wait for the append that follows so many. */
+  private record Allowance(long appends, CompletableFuture<?> end) {}
+
   private final FailureDetector detector;
+  private Allowance allowance = new Allowance(-1, CompletableFuture.completedFuture(null));
   private volatile Leader last = new Leader(0, -1, 0, true);
 
   FollowedLeader(FailureDetector detector) {
@@ -42,11 +47,22 @@ final class FollowedLeader {
     if (!isAwaited(leader, term, silenceNanos)) {
       return false;
     }
+    var _ = allowanceFor(leader);
     return detector.isThere(leader.seat, pulse -> pulse.termLed() == term) || !giveUpOn(leader);
   }
 
   private boolean isAwaited(Leader leader, long term, long silenceNanos) {
-    return !leader.isGone && leader.term == term && !detector.isOverdue(leader.seat, silenceNanos);
+    return !leader.isGone
+        && leader.term == term
+        && !detector.isOverdue(leader.seat, silenceNanos, () -> !allowanceFor(leader).isDone());
+  }
+
+  /** It begins when the silence is first in question. */
+  private synchronized CompletableFuture<?> allowanceFor(Leader leader) {
+    if (allowance.appends < leader.appends) {
+      allowance = new Allowance(leader.appends, detector.allowForAHeartbeat(leader.seat));
+    }
+    return allowance.end;
   }
 
   /** Returns false if it has been heard meanwhile. */

@@ -61,7 +61,7 @@ public final class Member implements AutoCloseable {
   private final Object receiving = new Object();
   private volatile boolean closed;
   private volatile long heardNanos = System.nanoTime();
-  private volatile boolean appending;
+  private final AtomicInteger appendsInHand = new AtomicInteger();
   private volatile boolean lacksAFile;
   private volatile @Nullable LeaderTerm leaderTerm;
   private boolean begun;
@@ -218,18 +218,18 @@ public final class Member implements AutoCloseable {
 
   /** How long it has heard from no leader, and backed no candidate. */
   long silenceNanos() {
-    return appending ? 0 : System.nanoTime() - heardNanos;
+    return appendsInHand.get() > 0 ? 0 : System.nanoTime() - heardNanos;
   }
 
   void noteHeard() {
     heardNanos = System.nanoTime();
   }
 
-  /** A leader that waits for our disk is not silent. */
+  /** A leader is not silent while its append waits its turn, is unpacked or is written. */
   void noteAppending(boolean begins) {
     noteHeard();
     headStart.end();
-    appending = begins;
+    appendsInHand.addAndGet(begins ? 1 : -1);
   }
 
   Optional<LeaderTerm> leaderTerm() {
@@ -355,6 +355,19 @@ public final class Member implements AutoCloseable {
     return !rooms.isEmpty() && !rooms.contains(Room.AMPLE);
   }
 
+  /** Keeps Ratis from stepping down for want of replies that a narrow link holds back. */
+  void allowForNarrowLinks() {
+    senders.values().forEach(Sender::allowForANarrowLink);
+  }
+
+  /** Whether all that it lacks for its next commit is a follower to whom entries are moving. */
+  boolean awaitsEntriesOnTheirWay() {
+    long committed = log().getLastCommittedIndex();
+    return senders.values().stream().anyMatch(Sender::areEntriesOnTheirWay)
+        && applied().getIndex() >= committed
+        && log().getFlushIndex() > committed;
+  }
+
   boolean hasASilentFollower() {
     return senders.values().stream().anyMatch(sender -> !sender.isSteadyFor(0));
   }
@@ -380,9 +393,13 @@ public final class Member implements AutoCloseable {
    */
   boolean retireUnlessItHas(TermIndex entry) {
     synchronized (receiving) {
-      closed = applied().getIndex() < entry.getIndex() && !log().contains(entry);
+      closed = lacks(entry);
       return closed;
     }
+  }
+
+  boolean lacks(TermIndex entry) {
+    return applied().getIndex() < entry.getIndex() && !log().contains(entry);
   }
 
   void fail(Throwable cause) {

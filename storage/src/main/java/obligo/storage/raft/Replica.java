@@ -1,7 +1,6 @@
 package obligo.storage.raft;
 
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -105,6 +104,16 @@ public final class Replica implements AutoCloseable {
   /** Whether its own disk has more free space than the reserve. */
   public boolean isRoomy() {
     return supervisor.isRoomy();
+  }
+
+  /** Whether it still would with so many bytes more. */
+  public boolean isRoomyWith(long bytes) {
+    return supervisor.roomWith(bytes) == Room.AMPLE;
+  }
+
+  /** Whether its replicas could still go on with so many bytes more. */
+  public boolean canHold(long bytes) {
+    return supervisor.roomWith(bytes) != Room.NONE;
   }
 
   public boolean hasASilentFollower() {
@@ -221,7 +230,7 @@ public final class Replica implements AutoCloseable {
       throw new IOException(process + " is no other member of " + peers.group());
     }
     if (call == Peers.Call.SHELF) {
-      return serveShelf(request);
+      return serveShelf(sender, request);
     }
     if (peers.shuns(sender)) {
       supervisor.pledger().lookAt(sender);
@@ -248,6 +257,12 @@ public final class Replica implements AutoCloseable {
             reply.completeExceptionally(e);
           }
         });
+    if (call == Peers.Call.APPEND
+        && !peers.blocks(call, sender)
+        && member.followed().seatIn(member.term()).equals(OptionalInt.of(sender))) {
+      member.noteAppending(true);
+      var _ = reply.whenComplete((_, _) -> member.noteAppending(false));
+    }
     return reply;
   }
 
@@ -263,24 +278,25 @@ public final class Replica implements AutoCloseable {
       case VOTE -> receiver.vote(in, out);
       case TAKE_OVER -> receiver.takeOver(in, out);
       case STANDING -> member.standing(supervisor.isFitToInherit()).write(out);
+      case OFFER -> Offer.serve(disk, sender, in, out);
       case SNAPSHOT -> {
-        // Before the file is read, so that no cut can come between the two unnoticed.
-        long last = disk.snapshot().last().getIndex();
-        member.senderTo(sender).ifPresent(its -> its.holdFrom(last));
-        supervisor.checkSnapshotSoon();
-        Fetcher.serve(disk.snapshotFile(), in, out);
+        long offset = in.readAtMost(Long.MAX_VALUE);
+        if (offset == 0) {
+          // Before the file is lent, so that no cut can come between the two unnoticed.
+          long last = disk.snapshot().last().getIndex();
+          member.senderTo(sender).ifPresent(its -> its.holdFrom(last));
+          supervisor.checkSnapshotSoon();
+          disk.lent().lendTo(sender);
+        }
+        Fetcher.serve(disk.lent().pathFor(sender, disk.snapshotFile()), offset, out);
       }
       case CHUNK -> {
         int level = in.readInt();
         long verdict = in.readVarint();
         // The asker's copy is bad. If ours is too, we must not lead in its place.
         supervisor.refetch(verdict);
-        try {
-          Fetcher.serve(disk.archiveFile(level, verdict), in, out);
-        } catch (NoSuchFileException _) {
-          // The asker must be able to tell this from a call that has failed.
-          out.writeBytes(new byte[0]);
-        }
+        boolean _ = disk.lent().renew(sender);
+        Fetcher.serve(disk.archiveFile(level, verdict), in, out);
       }
       case BARRIER, FRONTIER, STORE, SHELF, PLEDGE, PULSE ->
           throw new IllegalArgumentException(call + " is not answered on this thread");
@@ -289,13 +305,14 @@ public final class Replica implements AutoCloseable {
   }
 
   /** It needs no member, or replicas that each lack another file could never mend each other. */
-  private CompletableFuture<byte[]> serveShelf(ByteReader request) {
+  private CompletableFuture<byte[]> serveShelf(int sender, ByteReader request) {
     CompletableFuture<byte[]> reply = new CompletableFuture<>();
     receiving.execute(
         () -> {
           try {
             ByteWriter out = new ByteWriter();
-            Fetcher.serve(disk.shelf().pathOf(ShelfFile.read(request)), request, out);
+            Path file = disk.shelf().pathOf(ShelfFile.read(request));
+            Fetcher.serve(disk.lent().pathFor(sender, file), request, out);
             reply.complete(out.toByteArray());
           } catch (IOException | RuntimeException e) {
             reply.completeExceptionally(e);

@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import obligo.formats.UnreadableData;
 import obligo.storage.Settings;
 import obligo.storage.disk.Archive;
+import obligo.storage.disk.Catalog;
 import obligo.storage.disk.ReplicaFolder;
 import obligo.storage.disk.Snapshot;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -41,7 +42,7 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
   private final Peers peers;
   private final ReplicaFolder disk;
   private final Supplier<Optional<Duration>> slowSync;
-  private final Fetcher fetcher;
+  private final SnapshotFetcher snapshots;
   private final Scrubber scrubber;
   private final ShelfMender shelfMender;
   private final BadSectors badSectors;
@@ -67,7 +68,8 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
     this.settings = settings;
     this.peers = peers;
     this.disk = disk;
-    this.fetcher = new Fetcher(peers, disk, this::isClosing);
+    var fetcher = new Fetcher(peers, disk, this::isClosing);
+    this.snapshots = new SnapshotFetcher(settings, peers, disk, fetcher);
     this.scrubber = new Scrubber(disk, fetcher);
     this.shelfMender = new ShelfMender(peers, disk, fetcher);
     this.badSectors = new BadSectors(peers, disk);
@@ -250,6 +252,7 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
   }
 
   private Member create(Members members, RecoveryBarrier barrier) throws IOException {
+    disk.makeRoomToStart(this::retained);
     Snapshot snapshot = badSectors.recover();
     if (!shelfMender.mendAll()) {
       snapshot = disk.recoverWithoutSnapshot();
@@ -278,6 +281,7 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
       if (fetched.isPresent()) {
         return fetched;
       }
+      disk.lent().expire();
       scrubber.scrub();
       shelfMender.scrub();
       running.setLacksAFile(scrubber.lacksAFile());
@@ -300,7 +304,11 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
   }
 
   private void measureRoom() {
-    room = Room.of(disk.freeBytes(), settings.reserveBytes());
+    room = roomWith(0);
+  }
+
+  Room roomWith(long moreBytes) {
+    return Room.of(disk.freeBytes() - moreBytes, settings.reserveBytes());
   }
 
   private void checkSnapshot(Member running) throws IOException {
@@ -364,6 +372,15 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
     }
     purger.purge(isRoomy());
     running.wholeLog().sealIfLong(running.applied().getIndex());
+    if (!isRoomy()) {
+      // A retention is otherwise applied with a cut, for which no more entries may come.
+      disk.dropBefore(retained(disk.snapshot().catalog()).first());
+    }
+  }
+
+  private Catalog retained(Catalog catalog) {
+    return catalog.retaining(
+        settings.verdictBytes(), settings.verdictExpiry().instant(), disk, this);
   }
 
   /** Damage to an entry that the snapshot replaces must not keep it from being saved. */
@@ -383,8 +400,9 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
       return Optional.empty();
     }
     try {
-      Snapshot snapshot = fetcher.fetch(source.getAsInt());
-      return running.retireUnlessItHas(snapshot.last()) ? Optional.of(snapshot) : Optional.empty();
+      return snapshots
+          .fetch(source.getAsInt(), running::lacks)
+          .filter(it -> running.retireUnlessItHas(it.last()));
     } catch (IOException e) {
       complain("could not fetch a snapshot, and will try again", e);
       return Optional.empty();

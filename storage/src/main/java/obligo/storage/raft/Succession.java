@@ -59,6 +59,7 @@ final class Succession {
         .timeout()
         .allowForSlowFollowers(
             member.termLed() == 0 ? Duration.ZERO : peers.detector().longestSilence());
+    member.allowForNarrowLinks();
     boolean isCutOff = isCutOff(member);
     boolean isStuck = isStuck(member, leaderTerm) || isCutOff;
     if (isStuck) {
@@ -153,7 +154,8 @@ final class Succession {
   private boolean isStuck(Member member, Optional<LeaderTerm> leaderTerm) {
     long stallNanos =
         stall.review(
-            leaderTerm.map(LeaderTerm::isWaiting).orElseGet(member::awaitsItsFirstEntry),
+            leaderTerm.map(LeaderTerm::isWaiting).orElseGet(member::awaitsItsFirstEntry)
+                && !member.awaitsEntriesOnTheirWay(),
             member.applied().getIndex(),
             member::cpuNanosIfApplying,
             System.nanoTime());

@@ -3,17 +3,16 @@ package obligo.storage.state;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import obligo.formats.ByteReader;
 import obligo.storage.SerialThread;
 import obligo.storage.raft.Peers;
+import obligo.storage.raft.Replica;
 import obligo.storage.state.CommitLog.Commit;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
@@ -51,9 +50,10 @@ public final class StoreReplica implements AutoCloseable {
   public record Problem(CommitId latest, String why, boolean isLost) {}
 
   private final Peers peers;
-  private final BooleanSupplier isRoomy;
+  private final Replica replica;
   private final StoreFolder folder;
   private final StoreCopies copies;
+  private final StoreFetcher fetcher;
   private final ScheduledExecutorService thread;
   private final ScheduledExecutorService sender;
   private final AtomicBoolean isWoken = new AtomicBoolean();
@@ -69,14 +69,14 @@ public final class StoreReplica implements AutoCloseable {
   private volatile boolean isClosing;
   private CommitId flushed = CommitId.NONE;
   private boolean isTidy;
-  private int fetches;
   private boolean isScrubbing;
 
-  public StoreReplica(Path journalFolder, Peers peers, BooleanSupplier isRoomy) {
-    this.peers = peers;
-    this.isRoomy = isRoomy;
-    folder = new StoreFolder(journalFolder.resolve(StoreImage.FOLDER));
-    copies = new StoreCopies(peers, folder, () -> isClosing);
+  public StoreReplica(Replica replica) {
+    this.replica = replica;
+    peers = replica.peers();
+    folder = new StoreFolder(replica.disk().root().resolve(StoreImage.FOLDER));
+    copies = new StoreCopies(peers, folder);
+    fetcher = new StoreFetcher(peers, folder.path(), () -> isClosing);
     thread = threadOnDemand("state-store-" + peers.group().participant());
     sender = threadOnDemand("state-copies-" + peers.group().participant());
   }
@@ -218,6 +218,9 @@ public final class StoreReplica implements AutoCloseable {
       return;
     }
     problem = null;
+    if (!latest.equals(CommitId.NONE)) {
+      fetcher.giveUp();
+    }
     if (!isScrubbing && !peers.alone()) {
       isScrubbing = true;
       // Otherwise a process that restarts often would never come to the last files.
@@ -292,14 +295,14 @@ public final class StoreReplica implements AutoCloseable {
     followed.noteFlushed(flushed);
   }
 
-  /** What is here may be the only copy, so it stays until there is something better. */
+  /** What is here may be the only copy, so it stays at least until a seat offers a better one. */
   private void replace(CommitLog followed, CommitId latest, String lack) throws IOException {
-    Runnable mending = () -> complain(new Problem(latest, lack, /* isLost= */ false));
     Commit fresh = followed.lastFresh();
-    if (problem == null || fresh != null || !isRoomy.getAsBoolean()) {
-      mending.run();
+    boolean mayBeFull = !replica.isRoomy() && (peers.alone() || !isUseless());
+    if (problem == null || fresh != null || mayBeFull) {
+      complain(new Problem(latest, lack, /* isLost= */ false));
     }
-    if (!isRoomy.getAsBoolean()) {
+    if (mayBeFull) {
       return; // That may be all that is wrong.
     } else if (fresh != null || followed.latest().equals(CommitId.NONE)) {
       closeFolder();
@@ -308,10 +311,9 @@ public final class StoreReplica implements AutoCloseable {
       if (fresh != null) {
         apply(followed, fresh);
       }
-    } else if (fetch(followed.leastUsable(), mending)) {
+    } else if (fetch(followed.leastUsable(), latest, lack)) {
       flushed = folder.last();
     } else {
-      complain(new Problem(latest, lack, /* isLost= */ true));
       if (doubt != null && !(doubt instanceof StoreFolder.Damaged) && !peers.alone()) {
         closeFolder(); // The read may have failed for a reason that has passed.
         doubt = null;
@@ -322,23 +324,47 @@ public final class StoreReplica implements AutoCloseable {
     wake();
   }
 
-  private boolean fetch(long leastCommit, Runnable whenBegun) throws IOException {
-    List<Integer> seats = peers.others();
-    for (int left = seats.size(); left > 0 && !isClosing; left--) {
-      int seat = seats.get(Math.floorMod(--fetches, seats.size()));
-      Path copy;
-      try {
-        copy = copies.fetch(seat, leastCommit, whenBegun);
-      } catch (IOException e) {
-        LOG.debug("{} got no state store from seat {}", peers, seat, e);
-        continue;
+  /** Whether a store that lacks the latest commit can never have it. Other failures may pass. */
+  private boolean isUseless() {
+    IOException failure = doubt;
+    return failure == null ? folder.isOpen() : failure instanceof StoreFolder.Damaged;
+  }
+
+  /** Complains unless it succeeds. */
+  private boolean fetch(long leastCommit, CommitId latest, String lack) throws IOException {
+    Optional<Path> copy = Optional.empty();
+    try {
+      copy =
+          fetcher.fetch(
+              leastCommit,
+              bytes -> {
+                makeRoomFor(bytes);
+                complain(new Problem(latest, lack, /* isLost= */ false));
+              });
+      if (copy.isEmpty()) {
+        complain(new Problem(latest, lack, /* isLost= */ true));
       }
-      closeFolder();
-      folder.replaceWith(copy);
-      LOG.info("{} has fetched the state store of seat {}", peers, seat);
-      return true;
+    } catch (StoreFetcher.Unfinished e) {
+      complain(new Problem(latest, lack + ", and " + e.getMessage(), /* isLost= */ false));
     }
-    return false;
+    if (copy.isPresent()) {
+      closeFolder();
+      folder.replaceWith(copy.get());
+      LOG.info("{} has fetched the state store of seat {}", peers, copy.get().getFileName());
+    }
+    return copy.isPresent();
+  }
+
+  /** A store that is of no use goes first, if the two together would use up the reserve. */
+  private void makeRoomFor(long bytes) throws IOException {
+    long freeable = isUseless() ? StoreFetcher.bytesIn(folder.path()) : 0;
+    if (!replica.canHold(bytes - freeable)) {
+      throw new StoreFetcher.Unfinished("its disk has no room for another replica's");
+    } else if (freeable > 0 && !replica.isRoomyWith(bytes)) {
+      closeFolder();
+      folder.empty();
+      flushed = CommitId.NONE;
+    }
   }
 
   private void tidy() throws IOException {
@@ -346,6 +372,7 @@ public final class StoreReplica implements AutoCloseable {
       for (Path scratch : copies.scratchFolders()) {
         FileUtils.deleteFully(scratch);
       }
+      fetcher.deleteDrafts();
       isTidy = true;
     }
   }

@@ -80,6 +80,36 @@ class ArchiveTest {
     assertThat(suspected).isEmpty();
   }
 
+  /** A folder in the draft's place fails the write, as a full disk would. */
+  @Test
+  void verdictsAreDroppedWithNoRoomAndACrashBeforeTheSnapshotSaysSoIsNoLoss() throws IOException {
+    ReplicaFolder disk = disk("full");
+    Path draft;
+    try (Archive archive = open(disk)) {
+      for (int chunk = 0; chunk < 8; chunk++) {
+        append(archive, chunk);
+        save(archive.seal(Long.MAX_VALUE), disk);
+      }
+      Catalog saved = disk.snapshot().catalog();
+      Boundary kept = saved.boundaryAt(saved.offsetKeeping(1), disk::filesListedIn);
+      draft = Files.createDirectory(disk.root().resolve("snapshot.next"));
+      Path inIt = Files.createFile(draft.resolve("file"));
+
+      assertThatThrownBy(() -> disk.dropBefore(kept)).isInstanceOf(IOException.class);
+
+      assertThat(archive.first()).isEqualTo(7);
+      assertThat(disk.chunkFile(6)).doesNotExist();
+      Files.delete(inIt);
+    }
+    Files.delete(draft);
+    ReplicaFolder restarted = disk("full");
+    try (Archive archive = open(restarted)) {
+      assertThat(archive.first()).isEqualTo(7);
+      assertIsWhole(archive, restarted);
+      assertThat(restarted.isSnapshotIntact()).isTrue();
+    }
+  }
+
   @Test
   void aDamagedListIsReportedAndHoldsRetentionUpOnlyUntilItIsMended() throws IOException {
     try (Archive archive = archive("damaged", LongStream.range(0, 20).toArray())) {

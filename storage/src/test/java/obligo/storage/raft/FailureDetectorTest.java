@@ -30,15 +30,15 @@ class FailureDetectorTest {
 
   @Test
   void onTheFullestMachineAFrozenLeaderHasThreeSeconds() {
-    assertThat(detector.isOverdue(0, Duration.ofMillis(2_900).toNanos())).isFalse();
-    assertThat(detector.isOverdue(0, Duration.ofMillis(3_100).toNanos())).isTrue();
+    assertThat(detector.isOverdue(0, Duration.ofMillis(2_900).toNanos(), () -> false)).isFalse();
+    assertThat(detector.isOverdue(0, Duration.ofMillis(3_100).toNanos(), () -> false)).isTrue();
   }
 
   @Test
   void andOneThatStillGivesPulsesHasFifteen() throws IOException {
     var _ = detector.ask(0);
 
-    assertThat(detector.isOverdue(0, Duration.ofSeconds(14).toNanos())).isFalse();
-    assertThat(detector.isOverdue(0, Duration.ofSeconds(16).toNanos())).isTrue();
+    assertThat(detector.isOverdue(0, Duration.ofSeconds(14).toNanos(), () -> false)).isFalse();
+    assertThat(detector.isOverdue(0, Duration.ofSeconds(16).toNanos(), () -> false)).isTrue();
   }
 }

@@ -54,6 +54,7 @@ class GoldenReplicationTest {
     new Append.Success(Room.NONE).write(said);
     new Standing(5, last, ReplicaStatus.Phase.FOLLOWING, 190, true).write(said);
     new Pulse(3, false, true, 5).write(said);
+    new Offer(last, 4096, true).write(said);
     // Both travel as their positions.
     said.writeText(
         Arrays.toString(Peers.Call.values()) + Arrays.toString(ReplicaStatus.Phase.values()));

@@ -1,0 +1,33 @@
+# Narrow links
+
+A model wrote this for [H302](bugs/h302-narrow-links-deposed-leaders.md).
+
+## The problem
+
+Every timer of replication took a message for instant. A follower waits 1.2 s for an append, a call 3 s for its reply, Ratis 2.1 s for a majority, and a leader 3 s for a commit. An append is up to 1.25 MiB, which takes 10 s at 1 Mbit/s. All the replica sets of two processes share one TCP connection, so one set's long message holds up the others' heartbeats too, in either direction.
+
+## Options
+
+Only the last was built. The others were given up on paper, so they have no numbers.
+
+| option | why not |
+| --- | --- |
+| Longer timeouts | Every failover pays, and there is always a slower link. |
+| Smaller appends, sized by the time of the last reply | One entry is 256 KiB, so entries would have to be cut again. A slow disk or a starved process looks like a narrow link, and would get smaller appends just when large ones help. It is a second congestion control on top of TCP's. |
+| Slices of all messages in turn, so that small ones overtake | The kernel and the bottleneck still queue most of a second at 1 Mbit/s, so the timers need the last option anyway. It would shorten the delay of the other sets, and is still open. |
+| No timer runs while any bytes arrive | A busy link is never still. A leader that has hung beside a healthy set would never be replaced. |
+| **A wait ends only after a pulse has gone there and back** | Chosen. |
+
+## How it works
+
+The connection keeps order, and a pulse is answered on the thread that reads it. So a pulse's answer proves that all which either end sent before has arrived. `LinkDelay.allow` waits for one, then gives the other side its time, and then waits for another. It gives a pulse up when no byte has come for 1.2 s. On a quick link this adds two round trips to a wait that was about to fail, and on a dead one nothing. On a full link it adds two queues' worth, however long the link stays full.
+
+- A call gets half its patience as before, and the other half in this way.
+- A follower gives its leader one election timeout in this way, from the moment that it first asks after it. An append counts from its arrival, and not from when it has been unpacked.
+- A leader tells Ratis that a follower has answered while an append to it is open and bytes move. It does not count as stuck while entries are on their way and its own disk has them. Both end when that call does.
+
+A sender cannot see how far its bytes have got. Its kernel's counters would say so on Linux, but a frozen process's kernel acknowledges megabytes. So a process that has been reading one frame for 100 ms pings its sender, and the only sign of life is that bytes arrive.
+
+A connection used to refuse frames once 2 MiB waited. One set's window could fill that, and then other sets' heartbeats and replies were dropped. The port of copies now takes 16 MiB. Each set still has at most one window waiting.
+
+No answer's safety rests on any of this. It only decides when to give up.

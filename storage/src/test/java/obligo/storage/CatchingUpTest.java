@@ -1,0 +1,199 @@
+package obligo.storage;
+
+import static obligo.storage.Cluster.await;
+import static obligo.storage.Partitions.assertHolds;
+import static obligo.storage.Partitions.logUpTo;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import java.util.function.UnaryOperator;
+import obligo.storage.disk.Snapshot;
+import obligo.storage.raft.Peers.Call;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Seat 2 needs a snapshot. Each command is followed by one, and has one verdict in one chunk. */
+class CatchingUpTest {
+  private static final String CHUNKS = "\\d+\\.chunk";
+  private static final int CHUNK_BYTES = 40;
+
+  @TempDir Path root;
+
+  @SuppressWarnings("NullAway.Init") // Each test starts it first.
+  private Cluster<LogPartition> cluster;
+
+  private long end;
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void whatTheRetentionHasDroppedIsDeletedBeforeAnyChunkIsFetched() {
+    start(Partitions.cluster(root), keeping(5));
+    List<Path> own = cluster.files(2, CHUNKS);
+    leaveBehind(20);
+    List<Path> keptMeanwhile = new CopyOnWriteArrayList<>();
+    var _ = before(Call.CHUNK, _ -> own.stream().filter(Files::exists).forEach(keptMeanwhile::add));
+
+    cluster.revive(2);
+
+    await("it has caught up", () -> cluster.at(2).end() == end);
+    assertHolds(cluster.at(2), end - 3, end);
+    assertThat(own).isNotEmpty();
+    assertThat(keptMeanwhile).isEmpty();
+  }
+
+  @Test
+  void aSmallerDiskFetchesOnlyWhatItsOwnRetentionKeeps() {
+    start(
+        Partitions.cluster(root),
+        settings -> settings.process().equals("p2") ? keeping(3).apply(settings) : settings);
+    leaveBehind(30);
+    AtomicInteger fetched = before(Call.CHUNK, _ -> {});
+
+    cluster.revive(2);
+
+    await("it has caught up", () -> cluster.at(2).end() == end);
+    assertHolds(cluster.at(2), end - 2, end);
+    assertThat(fetched).hasValueLessThan(15);
+  }
+
+  @Test
+  void theChunksOfADamagedSnapshotAreUsedAgain() throws IOException {
+    start(Partitions.cluster(root), settings -> settings);
+    cluster.kill(2);
+    Cluster.flipByte(cluster.files(2, "snapshot").getFirst(), 20);
+    AtomicInteger fetched = before(Call.CHUNK, _ -> {});
+
+    cluster.start(2);
+
+    assertHolds(cluster.at(2), 0, end);
+    assertThat(fetched).hasValueLessThan(3);
+    assertThat(cluster.disk(2).resolve("partition-7/damaged/archive")).doesNotExist();
+  }
+
+  @Test
+  void aRestartInTheMidstOfAFetchLosesNeitherItsOwnVerdictsNorThoseThatCame() {
+    start(Partitions.cluster(root), settings -> settings);
+    List<Path> own = cluster.files(2, CHUNKS);
+    leaveBehind(30);
+    int lacking = cluster.files(0, "\\d+\\.(chunk|list.)").size() - own.size();
+    var fetched = new AtomicInteger();
+    cluster.beforeCall =
+        (from, _, call) ->
+            from == 2 && call == Call.CHUNK && fetched.incrementAndGet() > 30
+                ? CompletableFuture.failedFuture(new IOException("the link is down"))
+                : CompletableFuture.completedFuture(null);
+    cluster.revive(2);
+    await("the fetch has failed", () -> fetched.get() > 30);
+    cluster.kill(2);
+    assertThat(own).allMatch(Files::exists);
+    AtomicInteger fetchedLater = before(Call.CHUNK, _ -> {});
+
+    cluster.start(2);
+
+    assertHolds(cluster.at(2), 0, end);
+    assertThat(fetchedLater).hasValueLessThanOrEqualTo(lacking - 30);
+    assertThat(cluster.disk(2).resolve("partition-7/incoming")).isEmptyDirectory();
+  }
+
+  @Test
+  void aSnapshotComesWholeThoughItIsReplacedBetweenItsParts() {
+    start(Partitions.withStateOf(root, 3 << 19), settings -> settings);
+    leaveBehind(10);
+    AtomicInteger parts =
+        before(
+            Call.SNAPSHOT,
+            part -> {
+              if (part == 2) {
+                logMore(4);
+              }
+            });
+
+    cluster.revive(2);
+
+    await("it has fetched", () -> parts.get() >= 2 && cluster.at(2).end() > 20);
+    assertThat(parts).hasValue(2);
+    await("the loan has ended", () -> cluster.files(cluster.leader(), "snapshot").size() == 1);
+  }
+
+  @Test
+  void aLowerRetentionFreesADiskThatIsShortThoughNothingIsLogged() {
+    start(Partitions.cluster(root), settings -> settings);
+    cluster.killAll();
+    cluster.tuning = settings -> keeping(3).apply(settings).withReserveBytes(Long.MAX_VALUE);
+
+    cluster.start(2);
+
+    await("its disk is freed", () -> cluster.files(2, CHUNKS).size() <= 5);
+    assertThat(cluster.at(2).first()).isPositive();
+    cluster.kill(2);
+    cluster.tuning = settings -> settings;
+    cluster.startAll();
+    assertHolds(cluster.at(2), end - 2, end);
+    assertThat(cluster.at(2).whyTorn()).isEmpty();
+  }
+
+  private static UnaryOperator<Settings> keeping(int chunks) {
+    return settings -> settings.withRetention(0, (long) chunks * CHUNK_BYTES);
+  }
+
+  private void start(Cluster<LogPartition> made, UnaryOperator<Settings> tuning) {
+    cluster = made;
+    cluster.tuning = tuning;
+    cluster.startAll();
+    await("seat 0 leads", () -> cluster.leader() == 0);
+    logMore(20);
+    // The leader goes on without a follower that is slow, which may then need a snapshot already.
+    await("all have it", () -> cluster.seats().stream().allMatch(this::hasSavedAll));
+  }
+
+  private boolean hasSavedAll(int seat) {
+    try {
+      List<Path> files = cluster.files(seat, "snapshot");
+      return cluster.at(seat).end() == end
+          && files.size() == 1
+          && cluster.files(seat, "log_.*").size() < 7
+          && Snapshot.decode(Files.readAllBytes(files.getFirst()))
+              .filter(saved -> saved.catalog().end().count() == end)
+              .isPresent();
+    } catch (IOException loanHasJustEnded) {
+      return false;
+    }
+  }
+
+  private void leaveBehind(int commands) {
+    cluster.cutOff(2);
+    logMore(commands);
+    await("the log is purged", () -> hasSavedAll(0) && hasSavedAll(1));
+  }
+
+  private void logMore(int commands) {
+    for (int left = commands; left > 0; left--) {
+      logUpTo(cluster, ++end, 8192);
+    }
+  }
+
+  /** Counts seat 2's calls of a kind, and tells the action the number of each before it is sent. */
+  private AtomicInteger before(Call kind, IntConsumer action) {
+    var count = new AtomicInteger();
+    cluster.beforeCall =
+        (from, _, call) -> {
+          if (from == 2 && call == kind) {
+            action.accept(count.incrementAndGet());
+          }
+          return CompletableFuture.completedFuture(null);
+        };
+    return count;
+  }
+}
