@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import obligo.formats.EventBuilder;
 import obligo.formats.EventJson;
 import obligo.model.BadInput;
@@ -17,6 +19,7 @@ import tools.jackson.core.JsonToken;
 /** A JSON value, with only those of its parts that some pointers lead to. */
 record JsonTree(Object root) implements RecordValues {
   private static final Object NULL = new Object();
+  private static final Pattern JSON = Pattern.compile("\\s*\\[?\\s*\\{\\s*\"");
 
   /**
    * Stands for the values of a member that is given twice, which is a flaw only if it is needed.
@@ -108,12 +111,22 @@ record JsonTree(Object root) implements RecordValues {
 
   @Override
   public @Nullable Object at(JsonPointer pointer) {
-    return find(pointer, /* isStrict= */ false);
+    return find(pointer, _ -> false);
+  }
+
+  /** Other records may have any value on the way, but one that holds JSON may well fit. */
+  @Override
+  public @Nullable Object forCondition(EventMapping.Condition condition) {
+    return find(condition.place().pointer(), JsonTree::holdsJson);
+  }
+
+  private static boolean holdsJson(Object value) {
+    return value instanceof String text && JSON.matcher(text).lookingAt();
   }
 
   @Override
   public @Nullable Object forField(JsonPointer pointer, Field field) {
-    Object value = find(pointer, /* isStrict= */ true);
+    Object value = find(pointer, _ -> true);
     return value instanceof String text && field.type() == FieldType.INT
         ? EventBuilder.Digits.ifPlain(text)
         : value;
@@ -121,7 +134,7 @@ record JsonTree(Object root) implements RecordValues {
 
   @Override
   public List<RecordValues> elements(JsonPointer pointer) {
-    return switch (find(pointer, /* isStrict= */ true)) {
+    return switch (find(pointer, _ -> true)) {
       case null -> List.of();
       case List<?> list when list.size() <= RecordMapper.MOST_EVENTS ->
           list.stream().<RecordValues>map(JsonTree::new).toList();
@@ -134,7 +147,7 @@ record JsonTree(Object root) implements RecordValues {
 
   /** What lies inside a string, as JSON may, must not pass for absent where it is needed. */
   @SuppressWarnings("ReferenceEquality") // There is only one.
-  private @Nullable Object find(JsonPointer pointer, boolean isStrict) {
+  private @Nullable Object find(JsonPointer pointer, Predicate<Object> mayHideIt) {
     Object value = root;
     for (JsonPointer rest = pointer;
         !rest.matches() && value != null && value != NULL;
@@ -144,7 +157,7 @@ record JsonTree(Object root) implements RecordValues {
         value = object.get(rest.getMatchingProperty());
       } else if (value instanceof List<?> list && index >= 0) {
         value = index < list.size() ? list.get(index) : null;
-      } else if (isStrict) {
+      } else if (mayHideIt.test(value)) {
         throw new BadInput("%s leads through a value that is no object".formatted(pointer));
       } else {
         value = null;

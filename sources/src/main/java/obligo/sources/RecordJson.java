@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import obligo.formats.ByteOrderMark;
 import obligo.formats.DecodedSize;
 import obligo.formats.JsonLines;
 import obligo.model.BadInput;
@@ -64,7 +65,9 @@ public final class RecordJson {
    *
    * @param memory is told of the heap that they take, and may throw
    */
-  public List<SourceRecord> read(byte[] body, int node, long nowMs, LongConsumer memory) {
+  public List<SourceRecord> read(byte[] posted, int node, long nowMs, LongConsumer memory) {
+    byte[] body = ByteOrderMark.skipInLaterLines(posted);
+    memory.accept(body.length < posted.length ? body.length : 0);
     memory.accept(heapOfParsers(body) + (maker.source().badIsGap() ? 3L * body.length : 0));
     List<SourceRecord> records = new ArrayList<>();
     try (RecordReader reader =
@@ -86,7 +89,8 @@ public final class RecordJson {
   }
 
   /** Reads what it can of a body that has been refused, and keeps no record. */
-  public RefusedPost salvage(byte[] body, long nowMs) {
+  public RefusedPost salvage(byte[] posted, long nowMs) {
+    byte[] body = ByteOrderMark.skipInLaterLines(posted);
     var post = new RefusedPost();
     int from = 0;
     for (int badLines = 0; badLines < MOST_BAD_LINES && from < body.length; badLines++) {

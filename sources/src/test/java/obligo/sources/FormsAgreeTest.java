@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.ByteArrayInputStream;
 import java.util.Objects;
 import obligo.formats.Vocabulary;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -94,6 +95,21 @@ class FormsAgreeTest {
       value = {"'/k': 1, '/n': 2", "'/n': 2, '/k': 1"})
   void oneConditionThatFailsSettlesItWhereverItIsListed(String when) {
     assertThat(ofJson(mapped(when), withK("1, 'k': 1"))).isEqualTo("nothing");
+  }
+
+  @Test
+  void aPostMayBeJoinedOfFilesAndHaveNulls() {
+    String marked = "\ufeff" + withK("1") + "\n";
+    assertThat(Shop.read(mapped("'/k': 1"), marked + "null\n" + marked, Shop.NOON_MS))
+        .map(FormsAgreeTest::outcomeOf)
+        .containsExactly("event", "nothing with no time", "event");
+  }
+
+  @Test
+  void aConditionThatLeadsIntoAStringOfJsonIsNotTakenToFail() {
+    Source source = mapped("'/k/kind': 'paid'");
+    assertThat(ofJson(source, withK("'{\\'kind\\': \\'paid\\'}'"))).isEqualTo("bad");
+    assertThat(ofJson(source, withK("'[INFO] {started}'"))).isEqualTo("nothing");
   }
 
   private static String withK(String value) {
