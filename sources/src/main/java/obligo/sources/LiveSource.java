@@ -476,6 +476,20 @@ public final class LiveSource {
     }
   }
 
+  /**
+   * It counts only if that writer has lately posted with that token, so a stranger makes no gap.
+   */
+  public void noteRefusedToken(RefusedToken refusal, long nowMs) {
+    advanceTo(nowMs);
+    if (state.tokens.isLostBy(refusal, stampMs())) {
+      writers.noteLockedOut(refusal.writer(), nowMs);
+    } else if (state.tokens.isStillSent(refusal, stampMs())) {
+      String why =
+          "%s still sends its revoked token. Give it a new one, or give it up with ./obligo skip and --as gap";
+      refused(NO_WRITER, why.formatted(refusal.writer()), RefusedPost.unread(), nowMs);
+    }
+  }
+
   /** Looks for writers that have lately posted with a token that is revoked now. */
   public void checkTokens(LongPredicate isRevoked, long nowMs) {
     advanceTo(nowMs);

@@ -22,7 +22,8 @@ enum CallKind {
   SURVIVOR,
   STREAM,
   CONTROL_RELAY,
-  REFUSAL;
+  REFUSAL,
+  REFUSED_TOKEN;
 
   private static final CallKind[] ALL = values();
 

@@ -100,6 +100,7 @@ public final class Host implements AutoCloseable {
   private final ClockCalls clockCalls;
   private final SilenceCalls silences;
   private final RefusalCalls refusals;
+  private final RefusedTokenCalls refusedTokens;
   private final StreamCalls streams;
   private final AgreedClock clock;
   private volatile Optional<ChunkDates> chunkDates = Optional.empty();
@@ -164,6 +165,13 @@ public final class Host implements AutoCloseable {
         new AgreedClock(
             peers(), clockCalls::timeAt, () -> System.nanoTime() / 1_000_000, timeOfDayMs);
     refusals = new RefusalCalls(name, this::journal, clock, lost.sparing(calls));
+    refusedTokens =
+        new RefusedTokenCalls(
+            name,
+            node -> cluster().seats().of(node),
+            refusals,
+            lost.sparing(calls),
+            this::isClosed);
     streams = new StreamCalls(lost.sparing(calls));
     control = new ControlCalls(name, cluster, lost.sparing(calls), new HostHealth(jvm, copy));
     lease =
@@ -406,6 +414,7 @@ public final class Host implements AutoCloseable {
       case CALL_BACK -> CallBacks.serve(caller, monitoring);
       case STREAM -> streams.serve(request);
       case REFUSAL -> refusals.serve(request);
+      case REFUSED_TOKEN -> refusedTokens.serve(request);
       case SILENCE -> silences.serve(request);
       case CLOSE_WITNESS ->
           CloseWitnesses.serve(
@@ -442,6 +451,10 @@ public final class Host implements AutoCloseable {
 
   public boolean watchesTheSinks() {
     return partition(0).filter(Replica::leading).isPresent();
+  }
+
+  public RefusedTokenCalls refusedTokens() {
+    return refusedTokens;
   }
 
   public RefusalCalls refusals() {

@@ -18,6 +18,7 @@ import obligo.model.BadInput;
 import obligo.sources.LiveSource;
 import obligo.sources.RecordCounts;
 import obligo.sources.RefusedPost;
+import obligo.sources.RefusedToken;
 import obligo.sources.Source;
 import obligo.sources.SourceSettings;
 import obligo.sources.SourceStatus;
@@ -136,6 +137,11 @@ public final class NodeSource implements AutoCloseable {
   /** Some process has refused these posts. It answers once what is known of them is saved. */
   public Answer refusedEarlier(String why, List<RefusedPost> posts) {
     return await((leading, answer) -> leading.refusedEarlier(why, posts, answer));
+  }
+
+  /** Some process has refused these tokens. It answers once what follows from that is saved. */
+  Answer refusedTokens(List<RefusedToken> refusals) {
+    return await((leading, answer) -> leading.refusedTokens(refusals, answer));
   }
 
   /** Answers once all that an exact writer's position rests on is saved. */

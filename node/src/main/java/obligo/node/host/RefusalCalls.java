@@ -70,11 +70,14 @@ public final class RefusalCalls {
   private boolean settles(int node, String why, String body) {
     return ledHere(node)
         .map(source -> hear(why, body, source))
-        .filter(
-            answer ->
-                answer instanceof NodeSource.Saved
-                    || answer instanceof NodeSource.NotSaved(Outcome.Refused _))
+        .filter(RefusalCalls::isFinal)
         .isPresent();
+  }
+
+  /** Whether the news is saved, or the node has closed. */
+  static boolean isFinal(NodeSource.Answer answer) {
+    return answer instanceof NodeSource.Saved
+        || answer instanceof NodeSource.NotSaved(Outcome.Refused _);
   }
 
   /** Takes in a notice, however it has come. It blocks until that is saved. */

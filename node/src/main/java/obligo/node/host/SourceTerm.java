@@ -20,6 +20,7 @@ import obligo.sources.NoRoomForRecords;
 import obligo.sources.OutOfTurn;
 import obligo.sources.RecordCounts;
 import obligo.sources.RefusedPost;
+import obligo.sources.RefusedToken;
 import obligo.sources.SavedPosts;
 import obligo.sources.SourceContext;
 import obligo.sources.SourceSettings;
@@ -296,6 +297,17 @@ final class SourceTerm {
       source.noteToken(post, token, time.isRevoked(), readClock());
     }
     save(post, answer);
+  }
+
+  void refusedTokens(List<RefusedToken> refusals, CompletableFuture<Answer> answer) {
+    if (isClosing) {
+      answer.complete(closed());
+      return;
+    }
+    long nowMs = readClock();
+    refusals.forEach(it -> source.noteRefusedToken(it, nowMs));
+    saveAnyDoubts(nowMs);
+    answerOnceSaved(new NodeSource.Saved(RecordCounts.NONE), answer);
   }
 
   private void checkTokens(long nowMs) {

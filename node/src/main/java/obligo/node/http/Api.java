@@ -33,6 +33,7 @@ public final class Api {
   private final Forwarding forwarding;
   private final EventPosts events;
   private final PostPaths paths;
+  private final RefusedTokens refusedTokens;
 
   public Api(Host host, Directory directory, Keyring keyring) {
     Peers peers = new Peers(host.name(), directory, keyring);
@@ -44,6 +45,7 @@ public final class Api {
     var formats = new RecordFormats(host, directory, schemas);
     var topics = new Topics(host, leaders, formats);
     paths = new PostPaths(host, directory);
+    refusedTokens = new RefusedTokens(host);
     events =
         new EventPosts(
             host,
@@ -153,6 +155,9 @@ public final class Api {
       Problem problem = problemOf(e, request);
       if (request.answered()) {
         throw new IOException("the answer had begun", problem);
+      }
+      if (problem.status() == 401) {
+        refusedTokens.note(request);
       }
       request.problem(problem);
     }

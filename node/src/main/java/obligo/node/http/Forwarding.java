@@ -31,6 +31,7 @@ final class Forwarding {
     byte[] body = request.body(Ingest.MAX_BODY_BYTES, Ingest.TOO_LARGE);
     try (PeerAnswer answer = peers.forward(request, target, body, SILENCE_MS)) {
       switch (answer.status()) {
+        case 401 -> throw Problem.unauthorized(Request.UNKNOWN_TOKEN);
         case 429 -> throw Problem.busy(detailOf(answer, request, target));
         case 307, 503 -> throw Problem.unavailable(detailOf(answer, request, target));
         default -> answer.passTo(request);

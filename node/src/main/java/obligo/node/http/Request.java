@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * then it belongs to the thread that answers it.
  */
 final class Request implements AutoCloseable {
+  static final String UNKNOWN_TOKEN = "this token is not known";
+
   private static final String BEARER = "Bearer ";
   private static final Pattern NOT_ASCII = Pattern.compile("[\\x80-\\xff]");
 
@@ -214,7 +216,7 @@ final class Request implements AutoCloseable {
         .flatMap(token -> lookUp(token, tokens).map(grant -> new Sender(token, grant)));
   }
 
-  private Optional<String> bearer() {
+  Optional<String> bearer() {
     return bearer(head);
   }
 
@@ -241,7 +243,7 @@ final class Request implements AutoCloseable {
     }
     return Problem.unauthorized(
         bearer().isPresent()
-            ? "this token is not known"
+            ? UNKNOWN_TOKEN
             : "send the header Authorization: Bearer TOKEN. Many clients drop it when they follow a"
                 + " redirect: follow a 307 yourself, or give curl --location-trusted");
   }

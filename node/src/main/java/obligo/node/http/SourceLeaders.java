@@ -2,6 +2,7 @@ package obligo.node.http;
 
 import java.io.IOException;
 import java.net.URI;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,14 +50,23 @@ final class SourceLeaders {
     }
   }
 
+  /**
+   * A writer takes 401 as final, and one seat's file of tokens may be old, so all must say that.
+   */
   private Optional<String> findLeader(int node, String token) {
     String path = "/v1/nodes/" + host.cluster().nameOf(node) + "/position";
-    for (String seat : host.cluster().seats().of(node)) {
+    List<String> seats = host.cluster().seats().of(node);
+    boolean isDeniedByAll = !seats.isEmpty();
+    for (String seat : seats) {
       try (PeerAnswer answer = peers.call(seat, path, null, token, SILENCE_MS)) {
         if (answer.status() == 200) {
           return Optional.of(seat);
         }
+        isDeniedByAll &= answer.status() == 401;
       }
+    }
+    if (isDeniedByAll) {
+      throw Problem.unauthorized(Request.UNKNOWN_TOKEN);
     }
     return Optional.empty();
   }
