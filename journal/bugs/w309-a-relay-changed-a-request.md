@@ -8,7 +8,7 @@ Found by a model that tested `67d68aa7`.
 
 **Fix.** `PassedHeaders` lists the headers that change what a post does, and sends a value that is not plain ASCII in base 64. To refuse such keys would have broken shippers that work at the leader. To copy every header could have passed the limit of 100.
 
-The same mistake was in four more places. Bytes in a URL were re-encoded too, and read as Latin-1 even at the leader; they are now escaped on arrival. A batch from `fetch` lost `Obligo-Added-Fields`, which guards against dropped fields, and the two other headers of ledgers. Its answer lost `Obligo-Time`. And a leader's 401 reached the client with no reason.
+The same mistake was in four more places. Bytes in a URL were re-encoded too, and read as Latin-1 even at the leader; they are now escaped on arrival. A batch from `fetch` lost `Obligo-Added-Fields`, which guards against dropped fields, and the two other headers of ledgers. Its answer lost `Obligo-Time`. And a leader's 401 reached the client with no reason, or as a 503 from a process that had yet to find the leader.
 
 **Test.** `SameAtAnyProcessTest` sends each request to a leader, its replicas and processes with none, and compares the answers.
 

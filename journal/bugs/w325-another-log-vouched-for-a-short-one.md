@@ -8,6 +8,6 @@ Found by a model that tested `67d68aa7`.
 
 **Fix.** `CoveredEpochs` sees only one source's files. With files that are named after writers, it begins with the last to begin, as a cluster does for exact writers. A cluster of named writers counts history from the first, but a file that begins late has more likely been rotated. The summary says what is covered.
 
-**Test.** `TraceTest.theTimeAfterAndBeforeANodesFilesIsUnknown` and `aNodeIsCompleteOnlyAsFarAsItsSlowestWriter`, `aNodeIsCoveredOnlyFromWhereItsLastWriterBegins`. The first replaces a test that demanded `broken` after the end of a file of `"any"`. Eight others had relied on another node's file, and their samples were given a first or last tick.
+**Test.** `TraceTest.theTimeAfterAndBeforeANodesFilesIsUnknown` and `aNodeIsCoveredOnlyFromWhereItsLastWriterBegins`. The first replaces a test that demanded `broken` after the end of a file of `"any"`. Eight others had relied on another node's file, and their samples were given a first or last tick.
 
 **Cost.** A quiet node needs a record at each end of the sample, or more verdicts are `undecided`.
