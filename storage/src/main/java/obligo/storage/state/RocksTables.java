@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
 import obligo.formats.ByteWriter;
@@ -34,7 +33,6 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
-import org.rocksdb.Slice;
 import org.rocksdb.SstFileReader;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteBufferManager;
@@ -72,6 +70,7 @@ final class RocksTables implements AutoCloseable {
   private final List<AbstractNativeReference> owned = new ArrayList<>();
 
   private final List<ColumnFamilyHandle> families = new ArrayList<>();
+  private final List<TableScanner> scanners = new ArrayList<>();
   private final RocksDB db;
   private final WriteOptions unlogged;
 
@@ -104,6 +103,9 @@ final class RocksTables implements AutoCloseable {
               .setKeepLogFileNum(2);
       db = own(opener.open(options, name, descriptors, families));
       owned.addAll(families);
+      for (Table table : Table.values()) {
+        scanners.add(new TableScanner(db, familyOf(table), table.isByDigest()));
+      }
       unlogged = own(new WriteOptions()).setDisableWAL(true);
       unlogged.setMemtableInsertHintPerBatch(true);
     } catch (RocksDBException e) {
@@ -142,23 +144,7 @@ final class RocksTables implements AutoCloseable {
   }
 
   List<Row> scan(Table table, byte[] from, byte[] end, int limit) throws RocksDBException {
-    List<Row> rows = new ArrayList<>();
-    boolean isOfOneDigest = table.isByDigest() && Arrays.mismatch(from, end) >= Long.BYTES;
-    try (var bound = new Slice(end);
-        var options = new ReadOptions();
-        RocksIterator at =
-            db.newIterator(
-                familyOf(table),
-                options.setIterateUpperBound(bound).setTotalOrderSeek(!isOfOneDigest))) {
-      for (at.seek(from); at.isValid(); at.next()) {
-        rows.add(new Row(at.key(), at.value()));
-        if (rows.size() == limit) {
-          break; // The next row may lie beyond many that are deleted.
-        }
-      }
-      at.status();
-    }
-    return rows;
+    return scannerOf(table).scan(from, end, limit);
   }
 
   /** Gives the digests of so many rows, and returns the next row's key unless there is none. */
@@ -213,6 +199,15 @@ final class RocksTables implements AutoCloseable {
           });
       batch.put(LAST_COMMIT, mark.toByteArray());
       db.write(unlogged, batch);
+    }
+    if (scanners.stream().anyMatch(TableScanner::knowsRuns)) {
+      Changes.read(
+          changes,
+          (table, key, value) -> {
+            if (value != null) {
+              scannerOf(table).notePut(key);
+            }
+          });
     }
   }
 
@@ -282,6 +277,10 @@ final class RocksTables implements AutoCloseable {
   @Override
   public void close() {
     owned.reversed().forEach(AbstractNativeReference::close);
+  }
+
+  private TableScanner scannerOf(Table table) {
+    return scanners.get(table.ordinal());
   }
 
   private ColumnFamilyHandle familyOf(Table table) {
