@@ -6,6 +6,7 @@ import obligo.engine.LaneHost;
 import obligo.engine.catchup.CatchUpLimits;
 import obligo.engine.durable.rows.Durability;
 import obligo.engine.parallel.Workers;
+import obligo.engine.paths.PathMeter;
 import obligo.engine.session.SessionMeter;
 import obligo.state.MemoryScratch;
 import obligo.state.MemoryStateStore;
@@ -146,6 +147,10 @@ public interface Conditions {
   /** Asked once for each monitor. */
   default SessionMeter listenerOf(Address seat) {
     return SessionMeter.NONE;
+  }
+
+  default PathMeter pathMeter() {
+    return PathMeter.NONE;
   }
 
   /** Asked once for each monitor. */

@@ -382,6 +382,7 @@ public final class VirtualCluster {
             plan.tuning().fingerprintBits(),
             limitsOf(self),
             conditions.listenerOf(self),
+            conditions.pathMeter(),
             conditions.logsMetTriggers());
     if (!layout.isHub(self.participant())) {
       return new NodeMonitor(

@@ -1,6 +1,7 @@
 package obligo.engine;
 
 import obligo.engine.catchup.CatchUpLimits;
+import obligo.engine.paths.PathMeter;
 import obligo.engine.rules.PlanCache;
 import obligo.engine.session.SessionMeter;
 import obligo.language.Rulebook;
@@ -31,6 +32,7 @@ public record MonitorContext(
     int fingerprintBits,
     CatchUpLimits limits,
     SessionMeter meter,
+    PathMeter paths,
     boolean logsMetTriggers) {
 
   VerdictProducer newProducer() {

@@ -232,7 +232,8 @@ public final class NodeMonitor implements Monitor {
               sessions,
               durable,
               context.limits(),
-              parallelism);
+              parallelism,
+              context.paths());
       return nowMs;
     }
     long workAtMs = owner == null || durable == null ? followStates() : work(owner, durable);
@@ -260,7 +261,8 @@ public final class NodeMonitor implements Monitor {
             durability,
             context.limits().instanceBytes(),
             sessions,
-            (frame, node) -> sessions.send(node, frame));
+            (frame, node) -> sessions.send(node, frame),
+            context.paths());
     return new DurablePath(
         shared, late, producer, failures, settler, context.nonce(), context.limits().workAStep());
   }

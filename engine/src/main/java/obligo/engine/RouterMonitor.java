@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import obligo.engine.hub.HubLimits;
 import obligo.engine.hub.Router;
+import obligo.engine.paths.WorkPath;
 import obligo.engine.rules.Plans;
 import obligo.language.Rulebook;
 import obligo.model.Layout;
@@ -167,6 +168,7 @@ final class RouterMonitor extends LaneMonitor implements Peers {
     if (router.isUrgent(batch)) {
       batch.setUrgent();
     }
+    context.paths().took(WorkPath.LANES);
     var asked = new Asked(node, listener);
     asked.network.fromRouter.add(() -> asked.begin(batch));
     return asked;

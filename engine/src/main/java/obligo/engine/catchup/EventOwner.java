@@ -20,6 +20,7 @@ import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.SlowLanes;
 import obligo.engine.owner.Waits;
 import obligo.engine.parallel.Parallelism;
+import obligo.engine.paths.PathMeter;
 import obligo.engine.rules.PlanCache;
 import obligo.engine.rules.Plans;
 import obligo.formats.BookmarkBytes;
@@ -108,7 +109,8 @@ public final class EventOwner {
       Peers peers,
       Handover durable,
       CatchUpLimits limits,
-      Parallelism parallelism) {
+      Parallelism parallelism,
+      PathMeter meter) {
     this.limits = limits;
     this.durable = durable;
     this.journal = journal;
@@ -132,7 +134,8 @@ public final class EventOwner {
             new Evaluator(),
             () -> stepMs,
             limits,
-            parallelism);
+            parallelism,
+            meter);
     paths = new Paths(context, durable, slowPeers);
     firstOwnEpoch = pending.next();
     present = firstOwnEpoch;

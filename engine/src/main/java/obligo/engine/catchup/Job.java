@@ -24,6 +24,7 @@ import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.RunningTotals;
 import obligo.engine.owner.SlowLanes;
 import obligo.engine.owner.Waits;
+import obligo.engine.paths.WorkPath;
 import obligo.engine.rules.Plans;
 import obligo.language.Abandonments;
 import obligo.logic.Facts;
@@ -193,6 +194,10 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
         wake(row);
       }
     }
+  }
+
+  void took(WorkPath path) {
+    owner.paths().took(path);
   }
 
   /** So many facts are not worth adding up or folding. */
@@ -455,6 +460,7 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
     }
     JobLookups.Limit limit = limitOf(row);
     rows.judged[row]++;
+    took(WorkPath.CATCH_UP);
     RulePlan rule =
         lookups.gatherFacts(row, limit, patient.get(row) ? routes.patient(number) : routes);
     long epoch = rows.anchor[row];

@@ -10,6 +10,7 @@ import obligo.engine.owner.AskedBatch;
 import obligo.engine.owner.KeptMatches;
 import obligo.engine.owner.RunningTotals;
 import obligo.engine.owner.SharedRows;
+import obligo.engine.paths.WorkPath;
 import obligo.planner.Lookup;
 import obligo.planner.Values;
 import obligo.protocol.Answers;
@@ -111,8 +112,9 @@ final class JobBatch implements Peers.Listener {
     Coverage before = asked.coverage();
     long bytes = kept.bytes();
     asked.answered(answers);
-    if (kept.areWorthAddingUp(job.fewFacts())) {
-      kept.addUp(List.of(asked), (_, row) -> totalsOf(row));
+    if (kept.areWorthAddingUp(job.fewFacts())
+        && kept.addUp(List.of(asked), (_, row) -> totalsOf(row))) {
+      job.took(WorkPath.TOTALS);
     }
     job.grow(kept.bytes() - bytes);
     var touched = new BitSet();

@@ -5,6 +5,7 @@ import obligo.engine.owner.Handover;
 import obligo.engine.owner.InstanceRoom;
 import obligo.engine.owner.SlowLanes;
 import obligo.engine.parallel.Parallelism;
+import obligo.engine.paths.PathMeter;
 import obligo.engine.rules.Plans;
 import obligo.logic.Evaluator;
 import obligo.logic.Facts;
@@ -34,4 +35,5 @@ record OwnerContext(
     Evaluator evaluator,
     LongSupplier clock,
     CatchUpLimits limits,
-    Parallelism parallelism) {}
+    Parallelism parallelism,
+    PathMeter paths) {}

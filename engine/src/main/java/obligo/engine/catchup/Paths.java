@@ -103,7 +103,8 @@ final class Paths {
             room,
             owner.facts(),
             owner.evaluator(),
-            owner.parallelism());
+            owner.parallelism(),
+            owner.paths());
     live = new LivePath(shared, new FromLive(), limits.foldEvery(), limits.fewFacts());
     overflows = new Overflows(owner, this::holders, slowPeers);
     versionSeen = plans.rulebook().version();

@@ -216,7 +216,7 @@ final class Inbox {
   private void keep(SlabBatch batch, int at) {
     long before = batch.slab.kept.bytes();
     batch.keep(matches, at);
-    batch.slab.addUpIfDense(fewMatches);
+    batch.slab.addUpIfDense(fewMatches, context.paths());
     grownBytes += batch.slab.kept.bytes() - before;
   }
 }

@@ -3,6 +3,7 @@ package obligo.engine.live;
 import obligo.engine.owner.InstanceRoom;
 import obligo.engine.owner.SlowLanes;
 import obligo.engine.parallel.Parallelism;
+import obligo.engine.paths.PathMeter;
 import obligo.engine.rules.Plans;
 import obligo.logic.Evaluator;
 import obligo.logic.Facts;
@@ -25,4 +26,5 @@ public record LiveContext(
     InstanceRoom room,
     Facts facts,
     Evaluator evaluator,
-    Parallelism parallelism) {}
+    Parallelism parallelism,
+    PathMeter paths) {}

@@ -17,6 +17,8 @@ import obligo.engine.owner.KeptMatches;
 import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.RunningTotals;
 import obligo.engine.owner.Waits;
+import obligo.engine.paths.PathMeter;
+import obligo.engine.paths.WorkPath;
 import obligo.engine.shapes.Outlooks;
 import obligo.engine.shapes.Shapes;
 import obligo.model.Event;
@@ -187,9 +189,11 @@ final class Slab implements InstanceHolder {
   }
 
   /** Puts totals in place of its matches, if it has so many more than are usual. */
-  void addUpIfDense(int fewMatches) {
+  void addUpIfDense(int fewMatches, PathMeter paths) {
     if (kept.areWorthAddingUp(fewMatches + USUAL_MATCHES * size)) {
-      kept.addUp(Stream.of(batches).filter(Objects::nonNull).toList(), this::totalsOf);
+      if (kept.addUp(Stream.of(batches).filter(Objects::nonNull).toList(), this::totalsOf)) {
+        paths.took(WorkPath.TOTALS);
+      }
       timesAddedUp++;
     }
   }

@@ -6,6 +6,7 @@ import obligo.engine.late.Relocation;
 import obligo.engine.owner.InstanceState;
 import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.SlowLanes;
+import obligo.engine.paths.WorkPath;
 import obligo.engine.shapes.Balance;
 import obligo.engine.shapes.Outlook;
 import obligo.engine.shapes.Outlooks;
@@ -48,6 +49,7 @@ final class SlabJudge {
 
     long before = factsRead;
     while (slab.hasNews() && factsRead - before < (long) budget * FACTS_A_UNIT) {
+      context.paths().took(WorkPath.LIVE);
       int count = slab.takeWoken(bunch);
       long sum = 0;
       for (int i = 0; i < count; i++) {

@@ -34,8 +34,12 @@ public final class KeptMatches {
     return rows.size() >= Math.max(least, 2 * sizeAfterAddingUp);
   }
 
-  /** Puts totals in place of matches. It is an error to read another batch's matches afterwards. */
-  public <B extends AskedBatch> void addUp(List<B> batches, Readers<B> readers) {
+  /**
+   * Puts totals in place of matches, and returns whether that left fewer. It is an error to read
+   * another batch's matches afterwards.
+   */
+  public <B extends AskedBatch> boolean addUp(List<B> batches, Readers<B> readers) {
+    int before = rows.size();
     List<Matches> fewer =
         batches.stream()
             .map(batch -> batch.takeTotals(row -> readers.totalsOf(batch, row)))
@@ -48,6 +52,7 @@ public final class KeptMatches {
       }
     }
     sizeAfterAddingUp = rows.size();
+    return sizeAfterAddingUp < before;
   }
 
   int earlier(int at) {

@@ -15,6 +15,7 @@ import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.SlowLanes;
 import obligo.engine.parallel.Parallelism;
 import obligo.engine.parallel.Workers;
+import obligo.engine.paths.PathMeter;
 import obligo.engine.rules.PlanCache;
 import obligo.engine.rules.Plans;
 import obligo.language.Rulebook;
@@ -74,7 +75,8 @@ class LivePathTest {
               new InstanceRoom(() -> 1L << 30),
               facts,
               new Evaluator(),
-              new Parallelism(Workers.NONE));
+              new Parallelism(Workers.NONE),
+              PathMeter.NONE);
       live = new LivePath(context, this, 128, 1024);
     }
 

@@ -13,6 +13,7 @@ import obligo.engine.MonitorStatus;
 import obligo.engine.Tuning;
 import obligo.engine.catchup.CatchUpLimits;
 import obligo.engine.heap.ProcessHeap;
+import obligo.engine.paths.PathMeter;
 import obligo.language.Rulebook;
 import obligo.model.Epochs;
 import obligo.model.Position;
@@ -193,6 +194,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica, S
         tuning.fingerprintBits(),
         limits,
         obligations,
+        PathMeter.NONE,
         cluster.needsMetTriggersOf(address.participant()));
   }
 

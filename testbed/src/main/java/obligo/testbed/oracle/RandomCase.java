@@ -24,7 +24,7 @@ import obligo.model.Topology;
  */
 public record RandomCase(
     Topology topology, String declarations, List<String> rules, List<List<Batch>> batches) {
-  private static final String DECLARATIONS =
+  static final String DECLARATIONS =
       """
       event open(id: uuid, key: int, size: int, tag: text, hard: bool, peer: node, far: node)
       event done(size: int, tag: text, id: uuid, key: int, hard: bool, peer: node)
@@ -39,7 +39,7 @@ public record RandomCase(
       state alarm() from fail to tick
       """;
 
-  private static final String WHOLE_DECLARATIONS =
+  static final String WHOLE_DECLARATIONS =
       DECLARATIONS.replace(
           "hard: bool, peer: node",
           "hard: bool, peer: node, price: decimal(2) >= 0, note: text?, via: node?, shop.rank: int?");
@@ -60,8 +60,7 @@ public record RandomCase(
     return drawn.with(drawn.rules.stream().limit(8).toList(), drawn.batches);
   }
 
-  private static RandomRules writer(
-      String declarations, Dice dice, RandomValues values, RuleSet declared) {
+  static RandomRules writer(String declarations, Dice dice, RandomValues values, RuleSet declared) {
     return declarations.equals(DECLARATIONS)
         ? new RandomRules(dice, values, declared)
         : new WholeRules(dice, values, declared);
@@ -254,7 +253,7 @@ public record RandomCase(
 
   /** The same, but every other {@code done} is a {@code late}, which is not declared. */
   public RandomCase withLateEvents() {
-    Schema schema = Rules.compile(DECLARATIONS, topology).schema();
+    Schema schema = Rules.compile(declarations, topology).schema();
     int done = schema.type("done").orElseThrow().id();
     UnaryOperator<Event> retype =
         event ->
@@ -263,15 +262,17 @@ public record RandomCase(
                 : event;
     return new RandomCase(
         topology,
+        declarations,
         rules,
         batches.stream().map(own -> own.stream().map(each -> map(each, retype)).toList()).toList());
   }
 
   /** The same, but it declares {@code late}, and the rules say that in place of {@code done}. */
   public RandomCase aboutLateEvents() {
-    Stream<String> declaration = DECLARATIONS.lines().filter(line -> line.startsWith("event done"));
+    Stream<String> declaration = declarations.lines().filter(line -> line.startsWith("event done"));
     return new RandomCase(
         topology,
+        declarations,
         Stream.concat(declaration, rules.stream())
             .map(line -> line.replaceAll("\\bdone\\b", "late"))
             .toList(),

@@ -56,9 +56,14 @@ final class RandomTrace {
 
   /** Each node's batches. The last of them closes the node. */
   List<List<Batch>> batches() {
+    return batches(120);
+  }
+
+  /** The same, in which at most so many things begin at each node. */
+  List<List<Batch>> batches(int mostPerNode) {
     int lull = dice.below(epochs);
     int lullEnd = dice.chance(0.3) ? dice.between(lull, epochs) : lull;
-    int perNode = Math.min(dice.oneOf(1, 2, 4, 8) * epochs / 4 + 1, 120);
+    int perNode = Math.min(dice.oneOf(1, 2, 4, 8) * epochs / 4 + 1, mostPerNode);
     for (int left = perNode * events.size(); left > 0; left--) {
       int epoch = dice.below(epochs);
       if (epoch < lull || epoch >= lullEnd) {
@@ -92,6 +97,28 @@ final class RandomTrace {
       if (dice.chance(steady)) {
         addKeyed("fail", keys, dice.below(events.size()), epoch);
         addKeyed("done", keys++, dice.below(events.size()), epoch + dice.below(3));
+      }
+    }
+    return IntStream.range(0, events.size()).mapToObj(this::batchesOf).toList();
+  }
+
+  /**
+   * A third trace, of short stories. Each has a few events of one key, most of them at one node and
+   * in one epoch, in any order. With few keys and few busy nodes, each has hundreds of matches.
+   */
+  List<List<Batch>> batchesOfStories(int keys, int stories, int busyNodes) {
+    gaps = dice.chance(0.7) ? 0 : gaps;
+    double together = dice.oneOf(0.5, 0.9);
+    for (int story = 0; story < stories; story++) {
+      int node = (1 + dice.below(Math.min(busyNodes, events.size()))) % events.size();
+      int epoch = dice.below(epochs);
+      for (int left = dice.between(1, 4); left > 0; left--) {
+        int later = dice.oneOf(-1, 1, 2, dice.between(-5, 25));
+        addKeyed(
+            dice.oneOf("open", "open", "done", "done", "done", "fail", "up", "down"),
+            story % keys,
+            dice.chance(together) ? node : dice.below(events.size()),
+            Math.max(0, dice.chance(together) ? epoch : epoch + later));
       }
     }
     return IntStream.range(0, events.size()).mapToObj(this::batchesOf).toList();

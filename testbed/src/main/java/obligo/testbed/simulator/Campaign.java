@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import obligo.testbed.oracle.CrossedCase;
 
 /** Runs many seeds, on all cores, and keeps the score. */
 public final class Campaign {
@@ -32,7 +33,8 @@ public final class Campaign {
     }
   }
 
-  private final Optional<Mode> mode;
+  private final Mode mode;
+  private final PairsReached pairs = new PairsReached();
   private final Consumer<Failure> onFailure;
   private final Map<Invariant, Integer> failures = new EnumMap<>(Invariant.class);
   private long runs;
@@ -43,10 +45,9 @@ public final class Campaign {
   private long slowestSeed;
   private long slowestNanos;
 
-  /** With no mode, each seed picks its own. Failures are told one at a time. */
+  /** The default mode is {@link Mode#CROSSED}. Failures are told one at a time. */
   public Campaign(Optional<Mode> mode, Consumer<Failure> onFailure) {
-
-    this.mode = mode;
+    this.mode = mode.orElse(Mode.CROSSED);
     this.onFailure = onFailure;
   }
 
@@ -55,9 +56,12 @@ public final class Campaign {
   }
 
   private void run(long seed) {
-    Mode its = mode.orElse(Mode.of(seed));
     long startNanos = System.nanoTime();
-    score(seed, its, watch(seed, its));
+    Run.Result result = watch(seed);
+    score(seed, result);
+    if (mode == Mode.CROSSED) {
+      Crossing.of(seed).focus().ifPresent(focus -> notePairs(focus, result));
+    }
     time(seed, System.nanoTime() - startNanos);
   }
 
@@ -70,7 +74,7 @@ public final class Campaign {
   }
 
   /** Virtual time cannot end a loop inside a monitor, so the run gets a thread that can be left. */
-  private Run.Result watch(long seed, Mode mode) {
+  private Run.Result watch(long seed) {
     var task = new FutureTask<>(() -> Simulation.run(seed, mode));
     Thread thread = Thread.ofPlatform().daemon().start(task);
     try {
@@ -86,7 +90,7 @@ public final class Campaign {
     }
   }
 
-  private synchronized void score(long seed, Mode its, Run.Result result) {
+  private synchronized void score(long seed, Run.Result result) {
     runs++;
     faults += result.faults();
     changes += result.changes();
@@ -94,8 +98,17 @@ public final class Campaign {
     forgottenEpochs += result.forgottenEpochs();
     if (!result.violations().isEmpty()) {
       failures.merge(result.violations().getFirst().invariant(), 1, Integer::sum);
-      onFailure.accept(new Failure(seed, its, result.violations()));
+      onFailure.accept(new Failure(seed, mode, result.violations()));
     }
+  }
+
+  private synchronized void notePairs(CrossedCase.Focus focus, Run.Result result) {
+    pairs.add(focus, result.paths());
+  }
+
+  /** The pairs of a form of rule and a path that no run has reached, though one could have. */
+  public synchronized List<String> missedPairs() {
+    return pairs.missed();
   }
 
   public synchronized int failedRuns() {
@@ -107,15 +120,17 @@ public final class Campaign {
   }
 
   public synchronized String summary() {
-    return "%d runs, %d faults, %d changes of rules, %d verdicts audited, %d epochs forgotten by journals; seed %d took longest, %d s; %s"
-        .formatted(
-            runs,
-            faults,
-            changes,
-            verdicts,
-            forgottenEpochs,
-            slowestSeed,
-            TimeUnit.NANOSECONDS.toSeconds(slowestNanos),
-            failures.isEmpty() ? "every invariant held" : failedRuns() + " FAILED " + failures);
+    String ofPairs = mode == Mode.CROSSED && runs > 1 ? pairs.summary() + "\n" : "";
+    return ofPairs
+        + "%d runs, %d faults, %d changes of rules, %d verdicts audited, %d epochs forgotten by journals; seed %d took longest, %d s; %s"
+            .formatted(
+                runs,
+                faults,
+                changes,
+                verdicts,
+                forgottenEpochs,
+                slowestSeed,
+                TimeUnit.NANOSECONDS.toSeconds(slowestNanos),
+                failures.isEmpty() ? "every invariant held" : failedRuns() + " FAILED " + failures);
   }
 }

@@ -78,19 +78,10 @@ public enum Mode {
   LANGUAGE_HARSH,
   /** As changing, and most changes start every rule at once, whatever the journals still hold. */
   STARTING_NOW,
-  LANGUAGE_STARTING_NOW;
+  LANGUAGE_STARTING_NOW,
 
-  /** The mix of a campaign that names no mode. A loaded run takes as long as fifty others. */
-  public static Mode of(long seed) {
-    return switch (Math.floorMod(seed, 8)) {
-      case 0 -> HEALTHY;
-      case 1 -> SILENT;
-      case 5 -> RELAYED;
-      case 6 -> CHANGING;
-      case 7 -> SIEGE;
-      default -> FAULTY;
-    };
-  }
+  /** The default. The seed draws any trouble, rules, trace and thresholds: see {@link Crossing}. */
+  CROSSED;
 
   /** The mode with the same trouble and checks, and rules of the basic forms. */
   Mode withBasicForms() {

@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import obligo.backtest.Budget;
 import obligo.backtest.Capacity;
@@ -15,8 +17,12 @@ import obligo.engine.LaneHost;
 import obligo.engine.catchup.CatchUpLimits;
 import obligo.engine.durable.rows.Durability;
 import obligo.engine.parallel.Workers;
+import obligo.engine.paths.PathMeter;
+import obligo.engine.paths.WorkPath;
 import obligo.engine.session.SessionMeter;
 import obligo.formats.ByteReader;
+import obligo.model.Layout;
+import obligo.protocol.Obligations;
 import obligo.state.MemoryScratch;
 import obligo.state.Scratch;
 import obligo.testbed.oracle.Dice;
@@ -53,6 +59,9 @@ final class Network implements Conditions {
   private int scratches;
   private OptionalLong seedOfLanes = OptionalLong.empty();
   private Workers workers = Workers.NONE;
+  private @Nullable Thresholds thresholds;
+  private @Nullable Layout layout;
+  private final Set<WorkPath> paths = ConcurrentHashMap.newKeySet();
 
   Network(Sites sites, Weather weather, Budget budget, Capacity capacity, Dice dice) {
     this.budget = budget;
@@ -91,9 +100,30 @@ final class Network implements Conditions {
     return lateMatches;
   }
 
+  /** It is needed to tell a hub that relays from a node that asks. */
+  void watchForRelays(Layout ofTheCluster) {
+    layout = ofTheCluster;
+  }
+
+  Set<WorkPath> pathsTaken() {
+    return Set.copyOf(paths);
+  }
+
+  @Override
+  public PathMeter pathMeter() {
+    return paths::add;
+  }
+
   @Override
   public SessionMeter listenerOf(Address seat) {
     return new SessionMeter() {
+      @Override
+      public void wroteObligations(Obligations batch, boolean isToAHub, int bytes) {
+        if (isToAHub && layout != null && layout.isHub(seat.participant())) {
+          paths.add(WorkPath.RELAYS);
+        }
+      }
+
       @Override
       public void lateMatch(String what) {
         lateMatches.add(new Violation(Invariant.WATERMARKS_ARE_KEPT, "at " + seat + ", " + what));
@@ -233,7 +263,24 @@ final class Network implements Conditions {
   /** Random groups are small, so as a rule none would have keepers. */
   @Override
   public int fewNodes() {
+    if (thresholds != null) {
+      return thresholds.fewNodes();
+    }
     return durableAgeEpochs() <= 2 ? (int) durableAgeEpochs() : Durability.USUAL_FEW_NODES;
+  }
+
+  /** In place of those that it would draw. */
+  void use(Thresholds given, long seed) {
+    thresholds = given;
+    durableAgeEpochs = given.ageEpochs();
+    catchUpLimits = given.catchUpLimits();
+    workers = workersFor(given.hasWorkers() ? FIRST_SEED_WITH_WORKERS : 0);
+    seedOfLanes = given.hasLanes() ? OptionalLong.of(seed) : OptionalLong.empty();
+  }
+
+  @Override
+  public int weightOfAPiece() {
+    return thresholds == null ? Durability.USUAL_WEIGHT_OF_A_PIECE : thresholds.weightOfAPiece();
   }
 
   /** Random keys are few, so no prefix would match falsely, and no share be divided. */
@@ -272,10 +319,33 @@ final class Network implements Conditions {
   @Override
   public Scratch scratchOf(int node) {
     long[] rooms = {Long.MAX_VALUE, 0, Long.MAX_VALUE, 2_000};
-    return new MemoryScratch(
-        catchUpLimits().workAStep() == CatchUpLimits.TINY.workAStep()
-            ? rooms[scratches++ % rooms.length]
-            : Long.MAX_VALUE);
+    var disk =
+        new MemoryScratch(
+            catchUpLimits().workAStep() == CatchUpLimits.TINY.workAStep()
+                ? rooms[scratches++ % rooms.length]
+                : Long.MAX_VALUE);
+    return content -> {
+      Scratch.Words saved = disk.save(content);
+      return saved == null ? null : new ReadWords(saved, paths);
+    };
+  }
+
+  private record ReadWords(Scratch.Words saved, Set<WorkPath> paths) implements Scratch.Words {
+    @Override
+    public long get(long index) {
+      paths.add(WorkPath.INDEX_ON_DISK);
+      return saved.get(index);
+    }
+
+    @Override
+    public void set(long index, long word) {
+      saved.set(index, word);
+    }
+
+    @Override
+    public void release() {
+      saved.release();
+    }
   }
 
   /** Random traces are small, so they would never reach the usual limits. */

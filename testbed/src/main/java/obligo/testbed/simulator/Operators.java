@@ -30,6 +30,10 @@ final class Operators {
     Change(long atMs, RandomCase rules, boolean insistent) {
       this(atMs, rules, insistent, false);
     }
+
+    Change with(RandomCase other) {
+      return new Change(atMs, other, insistent, startsNow);
+    }
   }
 
   private final VirtualTime time;

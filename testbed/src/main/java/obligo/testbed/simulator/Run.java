@@ -3,6 +3,7 @@ package obligo.testbed.simulator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -11,6 +12,7 @@ import obligo.backtest.Completion;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.engine.parallel.Workers;
+import obligo.engine.paths.WorkPath;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.model.Batch;
@@ -37,7 +39,17 @@ final class Run {
 
   /** What a run came to. The counts show that it did exercise something. */
   record Result(
-      List<Violation> violations, int faults, long verdicts, long forgottenEpochs, long changes) {}
+      List<Violation> violations,
+      int faults,
+      long verdicts,
+      long forgottenEpochs,
+      long changes,
+      Set<WorkPath> paths) {
+    Result(
+        List<Violation> violations, int faults, long verdicts, long forgottenEpochs, long changes) {
+      this(violations, faults, verdicts, forgottenEpochs, changes, Set.of());
+    }
+  }
 
   private final Trouble trouble;
   private final int traceEpochs;
@@ -70,6 +82,8 @@ final class Run {
             new Dice(trouble.seed() + 2));
     network.varyTheStores(new Dice(~trouble.seed()));
     with(Network.workersFor(trouble.seed()));
+    trouble.thresholds().ifPresent(given -> network.use(given, trouble.seed()));
+    network.watchForRelays(setup.layout());
     this.cluster =
         new VirtualCluster(
             new VirtualCluster.Plan(
@@ -184,7 +198,8 @@ final class Run {
             .skip(1)
             .filter(version -> version.start() < traceEpochs)
             .count();
-    return new Result(violations, trouble.faults().size(), log.size(), forgotten, changes);
+    return new Result(
+        violations, trouble.faults().size(), log.size(), forgotten, changes, network.pathsTaken());
   }
 
   private List<Violation> runToRest() {

@@ -11,7 +11,9 @@ import obligo.testbed.simulator.Operators.Change;
 record Scenario(Mode mode, RandomCase workload, Trouble trouble, List<Change> changes) {
 
   static Scenario of(long seed, Mode chosen) {
-    Mode mode = chosen.withBasicForms();
+    if (chosen == Mode.CROSSED) {
+      return Crossing.of(seed).scenario();
+    }
     RandomCase workload =
         switch (chosen) {
           case LANGUAGE, LANGUAGE_HEALTHY, LANGUAGE_SILENT, LANGUAGE_HARSH ->
@@ -28,6 +30,12 @@ record Scenario(Mode mode, RandomCase workload, Trouble trouble, List<Change> ch
           case HARSH, LATE_START, LOSSES, LOST_SITE -> RandomCase.ofAnyKind(seed);
           default -> RandomCase.of(seed);
         };
+    return of(seed, chosen, workload);
+  }
+
+  /** A mode's trouble and changes of rules, for any workload. */
+  static Scenario of(long seed, Mode chosen, RandomCase workload) {
+    Mode mode = chosen.withBasicForms();
     int epochs = new Trace(workload.batches()).length();
     Trouble trouble = Trouble.of(seed, mode, workload.batches().size(), epochs);
     List<Change> changes = new ArrayList<>();

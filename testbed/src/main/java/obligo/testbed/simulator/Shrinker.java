@@ -80,7 +80,7 @@ final class Shrinker {
     List<Operators.Change> changes = new ArrayList<>(scenario.changes());
     Operators.Change old = changes.get(change);
     var fewer = old.rules().with(rules, List.of());
-    changes.set(change, new Operators.Change(old.atMs(), fewer, old.insistent(), old.startsNow()));
+    changes.set(change, old.with(fewer));
     return scenario.with(changes);
   }
 

@@ -55,7 +55,7 @@ public final class SimulateCommand implements Subcommand {
       names = "--mode",
       paramLabel = "MODE",
       description =
-          "healthy, silent, faulty, siege, changing, changing_healthy, rendezvous, rendezvous_healthy, rendezvous_silent, groups, skewed, harsh, harsh_changing, late_start, losses , loaded, language, language_healthy, language_silent, language_changing or language_harsh. Default: a mix of the first five.")
+          "The kind of trouble and of rules: ${COMPLETION-CANDIDATES}. Default: crossed, which draws the rules, the trace, the faults and the thresholds apart.")
   @Nullable Mode mode;
 
   @Option(names = "--healthy", description = "The same as --mode healthy.")
@@ -98,7 +98,7 @@ public final class SimulateCommand implements Subcommand {
       throw new BadInput(
           "--shrink and --keep work on one seed, in any mode but loaded and hostile");
     }
-    return examine(Scenario.of(seed, chosen.orElse(Mode.of(seed))));
+    return examine(Scenario.of(seed, chosen.orElse(Mode.CROSSED)));
   }
 
   private int study() throws IOException {

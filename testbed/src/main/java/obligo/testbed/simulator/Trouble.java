@@ -6,6 +6,7 @@ import static obligo.testbed.simulator.Ledger.START_MS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.backtest.Budget;
@@ -14,8 +15,17 @@ import obligo.engine.Tuning;
 import obligo.model.Layout;
 import obligo.testbed.oracle.Dice;
 
-/** How a cluster is deployed, and all that goes wrong with it. */
-record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
+/**
+ * How a cluster is deployed, and all that goes wrong with it.
+ *
+ * @param thresholds if there are none, the {@link Network} draws some that suit the weather
+ */
+record Trouble(
+    long seed, Setup setup, Weather weather, List<Fault> faults, Optional<Thresholds> thresholds) {
+  Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
+    this(seed, setup, weather, faults, Optional.empty());
+  }
+
   /** With {@code replicated}, the journals have three replicas, and otherwise one. */
   record Setup(Layout layout, Sites sites, boolean replicated, Tuning tuning, Budget budget) {}
 
@@ -31,7 +41,8 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
               LANGUAGE_CHANGING,
               LANGUAGE_HARSH,
               STARTING_NOW,
-              LANGUAGE_STARTING_NOW ->
+              LANGUAGE_STARTING_NOW,
+              CROSSED ->
               throw new IllegalArgumentException(mode + " has the trouble of another mode");
           case HEALTHY, HOSTILE, CRAMPED, CHANGING_HEALTHY, RENDEZVOUS_HEALTHY -> List.of();
           case SILENT, RENDEZVOUS_SILENT -> {
@@ -227,14 +238,18 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
 
   Trouble with(Tuning other) {
     var tuned = new Setup(setup.layout(), setup.sites(), setup.replicated(), other, setup.budget());
-    return new Trouble(seed, tuned, weather, faults);
+    return new Trouble(seed, tuned, weather, faults, thresholds);
   }
 
   Trouble with(Weather other) {
-    return new Trouble(seed, setup, other, faults);
+    return new Trouble(seed, setup, other, faults, thresholds);
   }
 
   Trouble with(List<Fault> others) {
-    return new Trouble(seed, setup, weather, others);
+    return new Trouble(seed, setup, weather, others, thresholds);
+  }
+
+  Trouble with(Thresholds others) {
+    return new Trouble(seed, setup, weather, faults, Optional.of(others));
   }
 }

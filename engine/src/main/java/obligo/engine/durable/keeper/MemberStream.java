@@ -22,6 +22,7 @@ import obligo.engine.durable.settler.RecentKeys;
 import obligo.engine.durable.settler.StoredObligation;
 import obligo.engine.durable.settler.StoredQuestions;
 import obligo.engine.durable.settler.Visits;
+import obligo.engine.paths.WorkPath;
 import obligo.planner.Query;
 import obligo.planner.QueryName;
 import obligo.planner.Values;
@@ -173,6 +174,7 @@ final class MemberStream {
         (name, query) ->
             taps.computeIfAbsent(
                 name, _ -> new Tap(context.peers(), member, share, query, rollout.number())));
+    context.paths().took(WorkPath.KEEPERS);
     long last = limit;
     for (Tap tap : taps.values()) {
       Answers next = tap.after(lookedUp);

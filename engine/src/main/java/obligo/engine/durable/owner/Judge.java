@@ -16,6 +16,8 @@ import obligo.engine.durable.rows.AskedRows;
 import obligo.engine.durable.rows.DurableContext;
 import obligo.engine.durable.rows.Weight;
 import obligo.engine.late.Relocation;
+import obligo.engine.paths.PathMeter;
+import obligo.engine.paths.WorkPath;
 import obligo.engine.rules.Plans;
 import obligo.language.Abandonments;
 import obligo.logic.Evaluator;
@@ -53,6 +55,7 @@ final class Judge {
 
   private final int owner;
   private final Plans plans;
+  private final PathMeter paths;
   private final PendingInstances pending;
   private final LostVerdicts lost;
   private final InstanceTable instances;
@@ -76,6 +79,7 @@ final class Judge {
       Deadlines deadlines) {
     owner = context.node();
     plans = context.plans();
+    paths = context.paths();
     this.pending = pending;
     this.lost = lost;
     this.instances = instances;
@@ -87,6 +91,7 @@ final class Judge {
 
   /** Returns null if the instance stays open. */
   @Nullable Decision judge(StoredInstance instance) {
+    paths.took(WorkPath.STORE);
     standInsBefore = facts.workOnStandIns();
     moved = null;
     Map<StoredSteps.Subject, StoredInstance> ownSteps =
@@ -279,7 +284,7 @@ final class Judge {
             < Math.max(LEAST_MATCHES_TO_FOLD, 2 * instance.matchesAfterFolding)) {
       return;
     }
-    StoredFolding.fold(instance, known);
+    StoredFolding.fold(instance, known, paths);
     if (!known.steps.isEmpty()) {
       var _ =
           gatherFacts(instance, stepOf, lastChanceOf(instance)); // Fewer steps are called for now.

@@ -6,6 +6,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import obligo.engine.owner.RunningTotals;
+import obligo.engine.paths.PathMeter;
+import obligo.engine.paths.WorkPath;
 import obligo.engine.rules.Plans;
 import obligo.logic.Facts;
 import obligo.logic.Residual;
@@ -41,7 +43,7 @@ final class StoredFolding {
     return Residual.of(instance.formula(), instance.anchor(), facts);
   }
 
-  static void fold(StoredInstance instance, StoredFacts known) {
+  static void fold(StoredInstance instance, StoredFacts known, PathMeter paths) {
     Residual residual = residualOf(instance, known.facts);
     long[] keepFrom = residual.keepFrom(known.facts);
     instance.residual = residual;
@@ -49,7 +51,11 @@ final class StoredFolding {
     known.steps.forEach(step -> step.row().dropMatches(_ -> keepFrom[step.slot()]));
     dropSpent(instance, residual, known);
     List<@Nullable RunningTotals> totals = totalsOf(instance);
+    int before = instance.matches.size();
     instance.matches = RunningTotals.addUp(instance.matches, totals::get);
+    if (instance.matches.size() < before) {
+      paths.took(WorkPath.TOTALS);
+    }
   }
 
   /** By slot. */

@@ -2,6 +2,7 @@ package obligo.engine.durable.rows;
 
 import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
+import obligo.engine.paths.PathMeter;
 import obligo.engine.rules.Plans;
 import obligo.model.Layout;
 import obligo.model.SavedEpochs;
@@ -26,7 +27,8 @@ public record DurableContext(
     Durability durability,
     LongSupplier instanceBytes,
     Peers peers,
-    ObjIntConsumer<Lasting> sender) {
+    ObjIntConsumer<Lasting> sender,
+    PathMeter paths) {
   public KeyDigest newDigest() {
     return new KeyDigest(plans.cache().digestSecret());
   }
