@@ -31,6 +31,7 @@ public final class Tables {
   private final Set<Place> lazy = new HashSet<>();
 
   private long lazyRewrites;
+  private long deletedRowsScanned;
 
   public Tables(StateStore store) {
     this.store = store;
@@ -115,10 +116,16 @@ public final class Tables {
         if (value != null && rows.size() < limit) {
           rows.add(new Row(row.getKey(), value));
         }
+        deletedRowsScanned += value == null ? 1 : 0;
       }
       next = reached;
     }
     return rows;
+  }
+
+  /** A running count of the rows that scans have passed over, whose deletion was not yet saved. */
+  public long deletedRowsScanned() {
+    return deletedRowsScanned;
   }
 
   /** Lays at most so many changes over the rows, and returns the key up to which none is left. */

@@ -304,13 +304,24 @@ final class DurableSettler {
         requests.remove().change().run();
         workDone += next.batch().size();
       } else {
-        int swept = table.sweep();
+        int swept = deleteNeedless();
         if (swept == 0) {
           return;
         }
         workDone += swept;
       }
     }
+  }
+
+  /** Returns how many rows it has read. */
+  private int deleteNeedless() {
+    for (Feed feed : feeds.values()) {
+      int deleted = feed.takeNeedless(table::delete);
+      if (deleted > 0) {
+        return deleted;
+      }
+    }
+    return table.sweep();
   }
 
   /**

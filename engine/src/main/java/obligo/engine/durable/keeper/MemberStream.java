@@ -67,7 +67,7 @@ final class MemberStream {
   private final Map<Integer, Feed> feeds = new TreeMap<>();
   private final Map<QueryName, Tap> taps = new LinkedHashMap<>();
 
-  private final Visits visits = new Visits();
+  private final Visits visits;
   private final Set<Gap> gaps = new LinkedHashSet<>();
   private final List<Check> checks = new ArrayList<>();
   private AskedRows checked;
@@ -90,6 +90,7 @@ final class MemberStream {
       int member,
       long through) {
     this.context = context;
+    visits = new Visits(context.tables());
     this.table = table;
     this.questions = questions;
     share = shared.share();

@@ -1,7 +1,5 @@
 package obligo.engine.durable.settler;
 
-import static java.util.Objects.requireNonNull;
-
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
@@ -41,8 +39,8 @@ public final class Feed {
   /** Searches that find more begin again, with fewer rows. */
   private static final int MOST_PIECES_SEARCHED = 8;
 
-  /** Further rows that are satisfied stay until their next match, or the end of their windows. */
-  private static final int MOST_SATISFIED = 1 << 17;
+  /** The keys of further rows that are satisfied wait on the disk. */
+  private static final int MOST_PIECES_SATISFIED = 8;
 
   /** A search takes a trip or more, so small batches go together, with about so many rows. */
   private static final int MOST_ROWS_SEARCHED = 4096;
@@ -104,9 +102,7 @@ public final class Feed {
   private final Deque<Stored> stored = new ArrayDeque<>();
   private final Deque<PastSearch> searches = new ArrayDeque<>();
 
-  /** The matches whose rows can go once the owner has saved a cursor that covers them. */
-  private final Deque<Found> satisfied = new ArrayDeque<>();
-
+  private final SatisfiedRows satisfied;
   private final NewsSchedule schedule;
 
   /** Those of its share, if it has one. */
@@ -145,6 +141,7 @@ public final class Feed {
     this.context = context;
     this.account = account;
     piece = context.durability().weightOfAPiece();
+    satisfied = new SatisfiedRows(context.durability().scratch(), MOST_PIECES_SATISFIED * piece);
     nodes = source.nodes();
     this.recentKeys = recentKeys;
     this.toOwner = toOwner;
@@ -246,8 +243,8 @@ public final class Feed {
     schedule.noteMatch(found.node(), found.epoch());
     matches.add(tags.size() - 1, found.node(), found.epoch(), found.value(), found.report());
     weight.add(found.report());
-    if (found.satisfied() != null && satisfied.size() < MOST_SATISFIED) {
-      satisfied.add(found);
+    if (found.satisfied() != null) {
+      satisfied.add(found.satisfied(), found.tag().instance(), found.node(), found.epoch());
     }
   }
 
@@ -400,11 +397,12 @@ public final class Feed {
 
   /** Gives the keys of the rows that the owner will never need again. */
   public void noteSaved(Lasting.Saved saved, Consumer<byte[]> needless) {
-    while (!satisfied.isEmpty()
-        && satisfied.getFirst().tag().instance().isBefore(saved.end())
-        && satisfied.getFirst().epoch() <= saved.through().at(satisfied.getFirst().node())) {
-      needless.accept(requireNonNull(satisfied.remove().satisfied()));
-    }
+    satisfied.noteSaved(saved, needless);
+  }
+
+  /** Gives some more of them, if there were very many. Returns how many. */
+  public int takeNeedless(Consumer<byte[]> needless) {
+    return satisfied.takePage(needless);
   }
 
   public void noteTaken(int taken) {
@@ -428,6 +426,7 @@ public final class Feed {
   /** It tells nothing more, but may go on taking epochs for the sake of {@link #skipSilence}. */
   public void cancel() {
     isCancelled = true;
+    satisfied.clear();
     searches.forEach(PastSearch::cancel);
     searches.clear();
     stored.clear();

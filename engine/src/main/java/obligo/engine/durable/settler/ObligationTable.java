@@ -222,7 +222,7 @@ public final class ObligationTable {
         }
       }
     }
-    var visits = new Visits();
+    var visits = new Visits(tables);
     candidates.forEach(
         (fed, positions) ->
             visitMatches(

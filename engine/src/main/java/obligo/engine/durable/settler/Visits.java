@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import obligo.engine.durable.rows.Weight;
 import obligo.state.Keys;
 import obligo.state.Row;
+import obligo.state.Tables;
 
 /** Ranges of rows that are visited in order, over as many steps as that takes. */
 public final class Visits {
@@ -18,7 +19,12 @@ public final class Visits {
   @SuppressWarnings("ArrayRecordComponent") // Visits are never compared.
   private record Visit(Range range, byte[] from, int workARow, Consumer<Row> visitor) {}
 
+  private final Tables tables;
   private final Deque<Visit> left = new ArrayDeque<>();
+
+  public Visits(Tables tables) {
+    this.tables = tables;
+  }
 
   /** The visitor goes through so many events for each row. */
   void add(Range range, byte[] from, int events, Consumer<Row> visitor) {
@@ -35,7 +41,9 @@ public final class Visits {
     while (work < budget && !areOver()) {
       Visit next = left.remove();
       int limit = Math.ceilDiv(budget, next.workARow);
+      long deletedBefore = tables.deletedRowsScanned();
       List<Row> rows = next.range.read(next.from, limit);
+      work += (int) (tables.deletedRowsScanned() - deletedBefore);
       rows.forEach(next.visitor);
       if (rows.size() == limit) {
         left.addFirst(
