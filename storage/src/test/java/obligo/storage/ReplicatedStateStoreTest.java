@@ -144,9 +144,8 @@ class ReplicatedStateStoreTest {
 
     cluster.start(0);
 
-    awaitServing(0);
+    awaitAllCommitsAt(0);
     assertThat(hadBoth).isFalse();
-    assertThat(commitsAt(0)).isEqualTo(commits);
   }
 
   @Test
@@ -173,9 +172,20 @@ class ReplicatedStateStoreTest {
 
     cluster.start(0);
 
-    awaitServing(0);
+    awaitAllCommitsAt(0);
     assertThat(Files.isSameFile(secondLink, storeAt(0).resolve(table.getFileName()))).isTrue();
-    assertThat(commitsAt(0)).isEqualTo(commits);
+  }
+
+  private void awaitAllCommitsAt(int seat) {
+    Cluster.await(
+        "seat " + seat + " has every commit",
+        () -> {
+          try {
+            return cluster.at(seat).status().serving() && commitsAt(seat) == commits;
+          } catch (UncheckedIOException notYet) {
+            return false;
+          }
+        });
   }
 
   private List<Path> fetchedFilesAt(int seat) {
