@@ -20,13 +20,16 @@ import urllib.error
 import urllib.parse
 import urllib.request
 import uuid
-from typing import Any, Iterable, Iterator, NamedTuple, Optional
+from typing import Any, Callable, Iterable, Iterator, NamedTuple, Optional
 
 _TRY_AGAIN = (408, 429, 500, 502, 503, 504)
 _PAUSE_S = 0.2
 
 # Shorter than a source's usual retry, so that a hung process does not make events late.
 _POST_TIMEOUT_S = 4
+
+# A post that keeps failing may be on a slow link. It gets more time, up to what it needs at this speed.
+_SLOWEST_BYTES_A_SECOND = 8 << 10
 
 # A later post would tell the source that its writer has passed the time of one that is held up.
 _HELD_UP_S = 0.5
@@ -35,6 +38,7 @@ _HELD_UP_S = 0.5
 _READ_TIMEOUT_S = 10
 
 _POST_BYTES = 1 << 20
+_POST_BYTES_AFTER_A_SLOW_ONE = 32 << 10
 _BUFFER_BYTES = 64 << 20
 _UNIX_EPOCH = datetime.datetime.fromtimestamp(0, datetime.timezone.utc)
 _MICROSECOND = datetime.timedelta(microseconds=1)
@@ -86,13 +90,17 @@ class Client:
         with self._in_order((os.getpid(), node, writer), _HELD_UP_S if body and not last else -math.inf, deadline):
             return self._ask(_path(node, "events"), query, body, deadline, **key)
 
-    def _ask(self, path: str, query: dict, body: Optional[bytes], deadline: float, **headers: str) -> dict:
+    def _ask(self, path: str, query: dict, body: Optional[bytes], deadline: float, on_failure: Callable = lambda _: None, **headers: str) -> dict:
+        timeout = _POST_TIMEOUT_S
         while True:
-            turn = self._turn
+            turn, began = self._turn, time.monotonic()
             try:
-                with self._open(turn, path, query, body, _POST_TIMEOUT_S, **headers) as answer:
+                with self._open(turn, path, query, body, timeout, **headers) as answer:
                     return json.load(answer)
             except (OSError, http.client.HTTPException) as failure:
+                if time.monotonic() - began >= timeout:
+                    timeout = min(2 * timeout, _POST_TIMEOUT_S + len(body or b"") / _SLOWEST_BYTES_A_SECOND)
+                on_failure(failure)
                 self._move_on(turn, failure, deadline)
 
     @contextlib.contextmanager
@@ -191,22 +199,25 @@ class Writer:
         """
         return self._post(_lines(records), until, gap, last)
 
-    def _post(self, body: bytes, until: datetime.datetime, gap: bool, last: bool = False) -> dict:
+    def _post(self, body: bytes, until: datetime.datetime, gap: bool, last: bool = False, bad: Optional[str] = None) -> dict:
         if until.utcoffset() is None:
             raise ValueError("until needs a time zone")
         with self._lock:
-            query = {"writer": self._name, "seq": self._next, "until": until}
+            query = {"writer": self._name, "seq": self._next, "until": until, "bad": bad}
             query.update({flag: "true" for flag, is_set in (("gap", gap), ("last", last)) if is_set})
-            while True:
-                try:
-                    counts = self._client._ask(_path(self._node, "events"), query, body, time.monotonic() + self._client._patience)
-                except Unavailable as failure:
-                    # To give up would leave it unknown whether this number is taken.
+            warned = time.monotonic()
+
+            def warn(failure: Exception) -> None:
+                nonlocal warned
+                if time.monotonic() - warned > self._client._patience:
+                    warned = time.monotonic()
                     _LOG.warning("writer %s of %s goes on trying: %s", self._name, self._node, failure)
-                    continue
-                self._next += 1
-                self.until = max(until, self.until or until)
-                return counts
+
+            # To give up would leave it unknown whether this number is taken.
+            counts = self._client._ask(_path(self._node, "events"), query, body, math.inf, warn)
+            self._next += 1
+            self.until = max(until, self.until or until)
+            return counts
 
 
 class _Write(NamedTuple):
@@ -331,9 +342,13 @@ class WallClockWriter:
 
     def _run(self) -> None:
         writes: list = []
+        most_bytes = _POST_BYTES
         try:
-            while writes := self._take():
+            while writes := self._take(most_bytes):
+                began = time.monotonic()
                 self._send(writes)
+                was_slow = time.monotonic() - began > _POST_TIMEOUT_S
+                most_bytes = _POST_BYTES_AFTER_A_SLOW_ONE if was_slow else min(2 * most_bytes, _POST_BYTES)
         except BaseException as failure:
             _LOG.error("writer %s has stopped: %s", self._writer._name, failure)
             with self._changed:
@@ -344,7 +359,7 @@ class WallClockWriter:
                 if not write.saved.done():
                     write.saved.set_exception(failure)
 
-    def _take(self) -> list:
+    def _take(self, most_bytes: int) -> list:
         """The writes of the next post. There are none only once it is closed."""
         with self._changed:
             if not self._changed.wait_for(lambda: self._waiting or not self._is_open, self._heartbeat):
@@ -353,7 +368,7 @@ class WallClockWriter:
                 self._fork_has_lost[0] = 0
                 self._lose(self._tick())
             writes, size = [], 0
-            while self._waiting and size < _POST_BYTES:
+            while self._waiting and size < most_bytes:
                 writes.append(self._waiting.popleft())
                 size += len(writes[-1].body)
             self._waiting_bytes -= size
@@ -372,7 +387,7 @@ class WallClockWriter:
                 return
         body = b"".join(write.body for write in writes)
         try:
-            self._save(body, writes[-1].at, writes[-1].is_last)
+            self._save(body, writes[-1].at, writes[-1].is_last, "refuse" if body else None)
         except Refused as refusal:
             is_in_turn = refusal.status == 409 and refusal.problem.get("next") == self._writer._next and not refusal.problem.get("ended")
             if not body or not (refusal.status in (400, 413) or is_in_turn):
@@ -382,7 +397,11 @@ class WallClockWriter:
                 self._send(writes[len(writes) // 2 :])
             else:
                 _LOG.warning("writer %s leaves a gap for records that were refused: %s", self._writer._name, refusal)
-                self._lose(writes[0].at)
+                try:
+                    # A source with "bad": "gap" saves the good ones among them, and leaves the gap itself.
+                    self._save(body, writes[0].at)
+                except Refused:
+                    self._lose(writes[0].at)
                 writes[0].saved.set_exception(refusal)
             return
         for write in writes:
@@ -391,11 +410,11 @@ class WallClockWriter:
     def _is_in_a_gap(self) -> bool:
         return self._lost_until is not None and (self._writer.until or _UNIX_EPOCH) <= self._lost_until
 
-    def _save(self, body: bytes, until: datetime.datetime, last: bool = False) -> None:
+    def _save(self, body: bytes, until: datetime.datetime, last: bool = False, bad: Optional[str] = None) -> None:
         writer = self._writer
         while True:
             try:
-                writer._post(body, until, self._is_in_a_gap(), last)
+                writer._post(body, until, self._is_in_a_gap(), last, bad)
                 self._has_posted = True
                 return
             except Refused as refusal:

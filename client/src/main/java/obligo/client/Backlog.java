@@ -28,6 +28,7 @@ final class Backlog {
       Position start,
       Position next,
       byte[] bytes,
+      int events,
       int types,
       byte @Nullable [] restate,
       long queuedNanos,

@@ -41,9 +41,12 @@ import org.jspecify.annotations.Nullable;
 public final class Ledger implements AutoCloseable {
   private static final String BATCHES_PATH = "/v1/batches";
   private static final long REQUEST_BYTES = 1 << 20;
+  private static final long LEAST_REQUEST_BYTES = 16 << 10;
   private static final Duration SILENCE_BEFORE_PROBING = Duration.ofMillis(200);
 
-  private static final Duration WAIT_NAMING_ALL = Duration.ofSeconds(3);
+  /** After so long with no answer, a request is made anew if it can be made smaller or simpler. */
+  private static final Duration WAIT_FOR_A_REQUEST = Duration.ofSeconds(3);
+
   private static final Duration OPENING_SILENCE = Duration.ofSeconds(1);
 
   /**
@@ -86,6 +89,7 @@ public final class Ledger implements AutoCloseable {
     private final Position start;
     private final Position next;
     private final byte[] bytes;
+    private final int events;
     private final int types;
     private final boolean isEmptyRestate;
 
@@ -93,6 +97,7 @@ public final class Ledger implements AutoCloseable {
       start = batch.start();
       next = batch.next();
       bytes = codec.encode(batch);
+      events = batch.events().size();
       types = typesNeededBy(batch);
       isEmptyRestate = batch.restate() && next.equals(start);
     }
@@ -103,14 +108,14 @@ public final class Ledger implements AutoCloseable {
 
     private Entry partOf(
         Entry whole, byte @Nullable [] restate, CompletableFuture<Position> saved) {
-      return new Entry(start, next, bytes, types, restate, whole.queuedNanos(), saved);
+      return new Entry(start, next, bytes, events, types, restate, whole.queuedNanos(), saved);
     }
 
     private Entry entryAfter(@Nullable Encoded emptyRestate) {
       byte[] restate =
           emptyRestate != null && emptyRestate.start.equals(start) ? emptyRestate.bytes : null;
       return new Entry(
-          start, next, bytes, types, restate, System.nanoTime(), new CompletableFuture<>());
+          start, next, bytes, events, types, restate, System.nanoTime(), new CompletableFuture<>());
     }
   }
 
@@ -147,6 +152,9 @@ public final class Ledger implements AutoCloseable {
 
   /** How many batches fit in a request, since one was too large for the node's heap. */
   private int mostInARequest = Integer.MAX_VALUE;
+
+  /** It shrinks while requests get no answer, as on a link too slow for them, and grows back. */
+  private long requestBytes = REQUEST_BYTES;
 
   /** Whether a request that was pipelined has failed, since the backlog was last empty. */
   private boolean hasPipelineFailed;
@@ -409,7 +417,7 @@ public final class Ledger implements AutoCloseable {
             hasPipelineFailed = false;
           }
           await(() -> !backlog.isEmpty(), Seeker.FOREVER);
-          entries = backlog.oldest(sendSingly > 0 ? 0 : REQUEST_BYTES);
+          entries = backlog.oldest(sendSingly > 0 ? 0 : requestBytes);
         }
         Cut due = cut;
         if (due != null && due.leavesOut(entries.get(0))) {
@@ -448,23 +456,34 @@ public final class Ledger implements AutoCloseable {
 
   private void deliver(List<Entry> entries) {
     long beganNanos = System.nanoTime();
+    long bytes = entries.stream().mapToLong(Entry::cost).sum();
+    boolean mayShrink = bytes > LEAST_REQUEST_BYTES && entries.size() > 1;
     String answer;
     try {
       Call call = Call.repeatable(BATCHES_PATH, requestFor(entries), SILENCE_BEFORE_PROBING);
       answer =
           seeker.text(
-              call.probing(positionPath), namesOnlyWhatItNeeds ? Seeker.FOREVER : WAIT_NAMING_ALL);
+              call.probing(positionPath),
+              namesOnlyWhatItNeeds && !mayShrink ? Seeker.FOREVER : WAIT_FOR_A_REQUEST);
     } catch (Unavailable noAnswer) {
-      if (namesOnlyWhatItNeeds) {
+      if (namesOnlyWhatItNeeds && !mayShrink) {
         throw noAnswer;
       }
       namesOnlyWhatItNeeds = true;
+      if (mayShrink) {
+        requestBytes = Math.max(LEAST_REQUEST_BYTES, Math.min(bytes, requestBytes) / 4);
+      }
       return;
     } catch (Refused refusal) {
       if (refusal.isRequestTooLarge() && entries.size() > 1) {
         mostInARequest = entries.size() / 2;
+      } else if (refusal.isRequestTooLarge() && entries.get(0).events() > 1) {
+        halve(entries.get(0));
       } else if (refusal.isRequestTooLarge()) {
-        halve(entries.get(0), refusal);
+        if (!options.declaresLossAGap() || entries.get(0).events() == 0) {
+          throw refusal;
+        }
+        cut = new Cut(entries.get(0).start(), refusal);
       } else if (refusal.status() == HTTP_BAD_REQUEST && !namesOnlyWhatItNeeds) {
         namesOnlyWhatItNeeds = true;
       } else if (!refusal.isEpochFull()) {
@@ -480,7 +499,11 @@ public final class Ledger implements AutoCloseable {
     }
     sendSingly = Math.max(0, sendSingly - 1);
     acknowledge(entries);
-    boolean wasQuick = System.nanoTime() - beganNanos < Pipeline.PATIENCE.toNanos() / 4;
+    long tookNanos = System.nanoTime() - beganNanos;
+    if (tookNanos < WAIT_FOR_A_REQUEST.toNanos()) {
+      requestBytes = Math.min(REQUEST_BYTES, 2 * requestBytes);
+    }
+    boolean wasQuick = tookNanos < Pipeline.PATIENCE.toNanos() / 4;
     if (wasQuick && mayPipelineAfter(answer)) {
       pipeline();
     }
@@ -492,6 +515,7 @@ public final class Ledger implements AutoCloseable {
         && !hasPipelineFailed
         && cut == null
         && sendSingly == 0
+        && requestBytes == REQUEST_BYTES
         && mostInARequest == Integer.MAX_VALUE
         && position(Json.parse(answer)).equals(backlog.start());
   }
@@ -538,15 +562,9 @@ public final class Ledger implements AutoCloseable {
   }
 
   /** Puts two batches in the place of the oldest, which is too large for a request by itself. */
-  private void halve(Entry entry, Refused refusal) {
+  private void halve(Entry entry) {
     Batch whole = codecs.batches.decode(entry.bytes());
     List<Event> events = whole.events();
-    if (events.size() == 1 && options.declaresLossAGap()) {
-      cut = new Cut(whole.start(), refusal);
-      return;
-    } else if (events.size() <= 1) {
-      throw refusal;
-    }
     int half = events.size() / 2;
     long epoch = whole.epoch();
     var first =

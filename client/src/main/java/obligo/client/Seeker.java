@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.nio.charset.StandardCharsets;
@@ -37,6 +38,10 @@ final class Seeker {
   private static final long MAX_PAUSE_MILLIS = 200;
 
   private static final Duration MAX_SILENCE = Duration.ofSeconds(20);
+
+  /** A request that has timed out may be on a slow link, so it gets the time that this needs. */
+  private static final long SLOWEST_BYTES_A_SECOND = 8 << 10;
+
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration WORTH_A_WARNING = Duration.ofSeconds(5);
   private static final int MAX_PROBLEM_BYTES = 64 * 1024;
@@ -240,7 +245,11 @@ final class Seeker {
     try {
       checkOpen();
       if (call.probePath().isPresent()) {
-        awaitWhileProbing(response, call.probePath().get(), silence);
+        boolean hasTimedOut = !silence.equals(call.silence());
+        long bytes =
+            hasTimedOut ? request.bodyPublisher().map(BodyPublisher::contentLength).orElse(0L) : 0;
+        Duration limit = MAX_SILENCE.plusSeconds(bytes / SLOWEST_BYTES_A_SECOND);
+        awaitWhileProbing(response, call.probePath().get(), silence, limit);
       } else if (!arrives(response, silence)) {
         throw new HttpTimeoutException("no answer");
       }
@@ -252,13 +261,14 @@ final class Seeker {
   }
 
   /** Waits for the response, unless another process shows that it has taken over. */
-  private void awaitWhileProbing(CompletableFuture<?> response, String path, Duration interval)
+  private void awaitWhileProbing(
+      CompletableFuture<?> response, String path, Duration interval, Duration limit)
       throws HttpTimeoutException {
     long began = System.nanoTime();
     CompletableFuture<URI> successor = new CompletableFuture<>();
     CompletableFuture<?> either = CompletableFuture.anyOf(response, successor);
     while (!arrives(either, interval)) {
-      if (System.nanoTime() - began > MAX_SILENCE.toNanos()) {
+      if (System.nanoTime() - began > limit.toNanos()) {
         throw new HttpTimeoutException("no answer");
       }
       probeOthers(path, successor);

@@ -148,6 +148,29 @@ class LedgerTest {
   }
 
   @Test
+  void sendsLessAtATimeIfItsLinkIsTooSlowForARequestToArrive() {
+    journal.takeTexts(1);
+    var note = new Event(0, new long[0], new String[] {"x".repeat(20_000)});
+    try (Ledger ledger = open(Options.DEFAULT)) {
+      leader.behave(
+          exchange -> {
+            String length = exchange.getRequestHeaders().getFirst("Content-Length");
+            if (length != null && Integer.parseInt(length) > 50_000) {
+              exchange.sendResponseHeaders(408, -1);
+            } else {
+              journal.handle(exchange);
+            }
+          });
+      synchronized (ledger) { // so that they go in one request
+        for (int count = 0; count < 4; count++) {
+          var _ = ledger.seal(List.of(note));
+        }
+      }
+    }
+    assertThat(journal.saved()).flatMap(Batch::events).hasSize(4);
+  }
+
+  @Test
   void stopsIfOneBatchIsTooLarge() {
     journal.takeAtMost(0);
     try (Ledger ledger = open(Options.DEFAULT)) {

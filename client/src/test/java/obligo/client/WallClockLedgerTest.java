@@ -450,9 +450,11 @@ class WallClockLedgerTest {
 
   /** Or it has returned. A thread may also wait for a moment elsewhere, as for a class to load. */
   private static boolean waitsInTheLedger(Thread thread) {
+    List<String> methods =
+        Stream.of(thread.getStackTrace()).map(StackTraceElement::getMethodName).toList();
     return !thread.isAlive()
-        || Stream.of(thread.getStackTrace())
-            .anyMatch(frame -> frame.getMethodName().startsWith("await"));
+        || methods.stream().anyMatch(it -> it.startsWith("await"))
+        || (methods.indexOf("record") == 0 && thread.getState() == Thread.State.BLOCKED);
   }
 
   private Ledger open() {

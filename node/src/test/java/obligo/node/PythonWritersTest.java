@@ -189,6 +189,30 @@ class PythonWritersTest {
   }
 
   @Test
+  void aLargePostGetsMoreTimeAndThoseAfterASlowOneAreSmaller() throws IOException {
+    String program =
+        """
+        import time
+        with obligo.WallClockWriter(client, "a", "w", heartbeat=100) as writer:
+            obligo._POST_TIMEOUT_S = 0.05
+            open_, sizes = client._open, []
+            def slowly(turn, path, query, body, timeout):
+                if len(body) > 90_000 and timeout < 0.2:
+                    time.sleep(timeout)
+                    raise TimeoutError()
+                sizes.append(len(body) // 10_000)
+                return open_(turn, path, query, body, 100)
+            client._open = slowly
+            obligo._POST_BYTES_AFTER_A_SLOW_ONE = 20_000
+            with writer._changed:  # so that they are a backlog
+                saved = [writer.write({"text": "x" * 10_000}) for _ in range(110)]
+            saved[-1].result(30)
+        print(sizes[0] >= 10, sizes[1])
+        """;
+    assertThat(PythonClientTest.outputOf(NODE + program)).endsWith("True 2");
+  }
+
+  @Test
   void aWriterCanCloseForGood() throws IOException {
     String program =
         """
@@ -231,23 +255,52 @@ class PythonWritersTest {
   }
 
   @Test
-  void verdictsAreRightThroughAFailoverAndUndecidedWhereRecordsMayBeLost(@TempDir Path folder)
-      throws Exception {
+  void aBadRecordsFutureFailsThoughItsSourceTakesThePost(@TempDir Path folder) throws Exception {
+    String program =
+        """
+        import logging, sys, obligo
+        logging.disable()
+        with obligo.WallClockWriter(obligo.Client(sys.argv[1:], input()), "a", "w") as writer:
+            with writer._changed:  # so that they go in one post
+                saved = [writer.write({"type": "ask", "id": n}) for n in (1, "x", 3)]
+        print([it.exception() and it.exception().status for it in saved])
+        """;
+    String source =
+        "{'from': 'http', 'at': 'a', 'time': '/ts', 'writers': ['w'], 'exact': true, 'bad': 'gap'}";
+    try (LocalServers cluster = LocalServers.withSources(folder, source).startAll()) {
+      Process python = start(program, cluster);
+      try {
+        assertThat(python.inputReader(UTF_8).lines()).containsExactly("[None, 400, None]");
+      } finally {
+        python.destroyForcibly();
+      }
+    }
+  }
+
+  /** Gives the program the processes' URLs as its arguments, and the token as its input. */
+  private static Process start(String program, LocalServers cluster) throws IOException {
     List<String> command =
         new ArrayList<>(
-            List.of(Installed.program("python3", "python3").toString(), "-B", "-c", ON_A_CLUSTER));
+            List.of(Installed.program("python3", "python3").toString(), "-B", "-c", program));
+    Deployment deployment = cluster.deployment();
+    deployment.processes().forEach(it -> command.add(it.url(deployment.settings()).toString()));
+    Process python =
+        new ProcessBuilder(command)
+            .directory(Path.of("..", "client", "python").toFile())
+            .redirectErrorStream(true)
+            .start();
+    python.outputWriter(UTF_8).append(cluster.token + "\n").flush();
+    return python;
+  }
+
+  @Test
+  void verdictsAreRightThroughAFailoverAndUndecidedWhereRecordsMayBeLost(@TempDir Path folder)
+      throws Exception {
     String source =
         "{'from': 'http', 'at': 'all', 'time': '/ts', 'unit': 'ms', 'writers': ['w'], 'exact': true}";
     try (LocalServers cluster = LocalServers.withSources(folder, source).startAll()) {
-      Deployment deployment = cluster.deployment();
-      deployment.processes().forEach(it -> command.add(it.url(deployment.settings()).toString()));
-      Process python =
-          new ProcessBuilder(command)
-              .directory(Path.of("..", "client", "python").toFile())
-              .redirectErrorStream(true)
-              .start();
+      Process python = start(ON_A_CLUSTER, cluster);
       try {
-        python.outputWriter(UTF_8).append(cluster.token + "\n").flush();
         assertThat(python.inputReader(UTF_8).readLine()).isEqualTo("trading");
         cluster.stop("a");
         assertThat(python.inputReader(UTF_8).lines())

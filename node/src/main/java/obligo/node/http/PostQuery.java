@@ -24,9 +24,10 @@ record PostQuery(Source source, Map<String, String> query, String sender) {
     query.forEach(
         (name, value) -> {
           if (!List.of("writer", "seq", "until").contains(name)
-              && !(List.of("gap", "last").contains(name) && value.equals("true"))) {
+              && !(List.of("gap", "last").contains(name) && value.equals("true"))
+              && !(name.equals("bad") && value.equals("refuse"))) {
             throw Problem.badRequest(
-                "the query may have writer=NAME, %suntil=TIME, last=true and gap=true, but not %s"
+                "the query may have writer=NAME, %suntil=TIME, last=true, gap=true and bad=refuse, but not %s"
                     .formatted(source.isExact() ? "seq=N, " : "", Json.quote(name + "=" + value)));
           }
         });
@@ -37,6 +38,13 @@ record PostQuery(Source source, Map<String, String> query, String sender) {
 
   LiveSource.Post post(
       List<SourceRecord> records, SourceRecord.@Nullable Id key, long arrivedMs, long nowMs) {
+    if (query.containsKey("bad")) {
+      for (SourceRecord record : records) {
+        if (record.flaw() != null) {
+          throw Problem.badRequest(record.flaw());
+        }
+      }
+    }
     boolean declaresGap = query.containsKey("gap");
     boolean isASkip = declaresGap && records.isEmpty() && !(source.isExact() && query.size() > 1);
     String writer = isASkip ? LiveSource.NO_WRITER : writer();
