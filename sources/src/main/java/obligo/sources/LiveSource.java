@@ -485,8 +485,9 @@ public final class LiveSource {
       writers.noteLockedOut(refusal.writer(), nowMs);
     } else if (state.tokens.isStillSent(refusal, stampMs())) {
       String why =
-          "%s still sends its revoked token. Give it a new one, or give it up with ./obligo skip and --as gap";
-      refused(NO_WRITER, why.formatted(refusal.writer()), RefusedPost.unread(), nowMs);
+          "%s still sends its revoked token. Give it a new one, or give it up with ./obligo skip and --as gap"
+              .formatted(refusal.writer());
+      refused(NO_WRITER, why, RefusedPost.unread(), nowMs);
     }
   }
 
