@@ -8,6 +8,6 @@
 
 **Fix.** A node passes over the records of every node that reads the same topic, or did before it was retired. Any other name still halts it, since nobody would save that record.
 
-**Test.** `SharedTopicTest`.
+**Test.** `SourceChangeTest.aMemberAndTheOneThatReplacesItPassOverEachOthersRecords`.
 
 **Cost.** None.

@@ -9,6 +9,7 @@ import obligo.sources.TopicPosition;
 import obligo.sources.TopicPost;
 import obligo.sources.TopicPost.Trouble;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,11 +72,19 @@ final class TopicReader implements Runnable {
     }
   }
 
-  /** Other failures, such as a wrong password, say nothing of how producers fare. */
   private Trouble troubleOf(RuntimeException failure) {
+    return failure instanceof TimeoutException && watch.watchedForMs() == 0 && !wasBrieflyPaused()
+        ? Trouble.SILENCE
+        : troubleShownBy(failure);
+  }
+
+  /**
+   * Of a failure that is no timeout. A broker whose certificate has expired, or that cannot check
+   * passwords, lets no producer in either. One that refuses a right serves others.
+   */
+  static Trouble troubleShownBy(RuntimeException failure) {
     return switch (failure) {
-      case TimeoutException _ when watch.watchedForMs() == 0 && !wasBrieflyPaused() ->
-          Trouble.SILENCE;
+      case AuthenticationException _ -> Trouble.SILENCE;
       case TrustedBrokers.Deposed _ -> Trouble.DEPOSED_LEADER;
       case TopicFacts.Uncopied _ -> Trouble.UNWRITABLE;
       default -> Trouble.NONE;

@@ -196,15 +196,27 @@ public final class Batcher {
   Placed place(
       LiveSource.Post post, int writer, long stampMs, long nowMs, Consumer<SourceRecord> onFresh) {
     earlier.advanceTo(stampMs);
-    long oldMs = nowMs - context.source().timing().repeatsWithinMs() / 2;
-    if (!context.source().guessesAboutPosts()
-        || SourceRecord.oldestMs(post.records(), oldMs) == oldMs) {
+    if (!mayRepeatExpiredIds(post, nowMs)) {
       return place(post.records(), post.key(), null, writer, stampMs, onFresh);
     }
     EarlierRecords.Found expired = expiredIdsOfOpenEpochs(post);
     return post.key() != null && expired.has(post.key())
         ? placeRepeats(post, stampMs)
         : place(post.records(), post.key(), expired, writer, stampMs, onFresh);
+  }
+
+  /** A topic's record that leaps ahead is saved early, so its id may expire before its time. */
+  private boolean mayRepeatExpiredIds(LiveSource.Post post, long nowMs) {
+    if (context.source().isOfATopic()) {
+      return post.records().stream()
+          .anyMatch(
+              it ->
+                  it.id() != null
+                      && open.hasIdsBefore(times.epochAt(it.timeMs()), ids.oldestStampMs()));
+    }
+    long oldMs = nowMs - context.source().timing().repeatsWithinMs() / 2;
+    return context.source().guessesAboutPosts()
+        && SourceRecord.oldestMs(post.records(), oldMs) < oldMs;
   }
 
   /** An entry without events, for a post that is saved already. */

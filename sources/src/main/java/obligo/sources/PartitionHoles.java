@@ -40,7 +40,12 @@ final class PartitionHoles {
     if (pauseMs >= SHORTEST_STEP_MS) {
       // Were a pause that is only excused taken for ordinary, it would hide those of outages.
       boolean isExtraordinary = isLong(pauseMs);
-      boolean isOrdinary = rhythm.reachedMs() > 0 && !leapsTo(timeMs) && !isExtraordinary;
+      boolean wasSteady = rhythm.isSteady();
+      boolean isLoss = rhythm.reachedMs() > 0 && leapsTo(timeMs);
+      if (!isLoss && !wasSteady) {
+        doubtOverdueRecordsBefore(timeMs);
+      }
+      boolean isOrdinary = rhythm.reachedMs() > 0 && !isLoss && !isExtraordinary;
       long writtenMs = Rhythm.isLive(timestampMs, timeMs, latenessMs) ? timestampMs : nowMs;
       rhythm =
           rhythm
@@ -51,7 +56,11 @@ final class PartitionHoles {
 
   /** With {@code "cut"}, a silence that is watched as it grows is idleness, and ends the run. */
   void wasIdleAt(long timeMs) {
-    var _ = leapsTo(timeMs);
+    boolean wasSteady = rhythm.isSteady();
+    if (timeMs > 0 && !leapsTo(timeMs) && !wasSteady) {
+      // The writers' clock may lag, but nothing was written up to the present.
+      doubtOverdueRecordsBefore(Math.max(timeMs, overdue.untilMs()));
+    }
   }
 
   private boolean leapsTo(long timeMs) {
@@ -65,6 +74,18 @@ final class PartitionHoles {
       rhythm = rhythm.withoutItsRun();
     }
     return isLoss;
+  }
+
+  /** In a partition that is not steady, any silence may hide some that were dropped. */
+  private void doubtOverdueRecordsBefore(long timeMs) {
+    boolean hasTicks = kafka.ticks() == Source.Ticks.WRITTEN;
+    if (timeMs - rhythm.reachedMs() > (hasTicks ? rhythm : Rhythm.NONE).slackMs()
+        && touchesOverdueRecords(timeMs)) {
+      found.add(
+          new LostTimes.Span(
+              Math.max(rhythm.reachedMs(), overdue.fromMs()) - latenessMs,
+              Math.min(timeMs, overdue.untilMs()) + latenessMs));
+    }
   }
 
   private boolean isLong(long holeMs) {
@@ -91,7 +112,8 @@ final class PartitionHoles {
   }
 
   private boolean touchesOverdueRecords(long timeMs) {
-    return timeMs + latenessMs > overdue.fromMs()
+    return overdue.untilMs() > 0
+        && timeMs + latenessMs > overdue.fromMs()
         && rhythm.reachedMs() - latenessMs < overdue.untilMs();
   }
 

@@ -125,6 +125,19 @@ public record Sources(List<Source> all, List<Sink> sinks) {
     return all.stream().filter(source -> source.nodes().contains(node)).findAny();
   }
 
+  /** The same source, whose records may also name any node that reads its topic, or once did. */
+  public Source withFellowReaders(Source source) {
+    if (!source.isOfATopic()) {
+      return source;
+    }
+    Topic topic = source.requireKafka().topic();
+    return source.servingAlso(
+        all.stream()
+            .filter(it -> it.isOfATopic() && it.requireKafka().topic().equals(topic))
+            .flatMap(it -> it.nodes().stream())
+            .toList());
+  }
+
   /** The nodes that read a topic, in ascending order. */
   public List<Integer> nodesWithTopics() {
     return nodes().stream().filter(node -> at(node).orElseThrow().isOfATopic()).toList();

@@ -61,6 +61,9 @@ public final class TopicSource {
   /** The partitions whose next record has been seen, and not taken. */
   private final Set<Integer> withMore = new HashSet<>();
 
+  /** Those that are gaps and are not sealed. An idle partition shows its own with each post. */
+  private final Set<LostTimes.Span> openHoles = new HashSet<>();
+
   private final ReadTimes readTimes = new ReadTimes();
 
   private String problem = "";
@@ -554,16 +557,18 @@ public final class TopicSource {
     }
 
     private void addGapOfAHole(LostTimes.Span hole) {
+      openHoles.removeIf(it -> it.untilMs() < live.sealedUntilMs());
+      if (hole.untilMs() < live.sealedUntilMs() || !openHoles.add(hole)) {
+        return;
+      }
       live.doubts().addGap(hole.fromMs(), hole.untilMs());
-      boolean isUnstated = context.source().requireKafka().ticks() == Source.Ticks.UNSTATED;
-      watch.logGap(
-          hole,
-          "the times of partition %s have a hole%s"
-              .formatted(
-                  writer,
-                  isUnstated
-                      ? ". If its producers may pause, give the source \"ticks\": false"
-                      : ""));
+      String why = "the times of partition " + writer + " have a hole";
+      if (hole.fromMs() < watch.overdue().untilMs()) {
+        why += ", and the brokers failed meanwhile";
+      } else if (context.source().requireKafka().ticks() == Source.Ticks.UNSTATED) {
+        why += ". If its producers may pause, give the source \"ticks\": false";
+      }
+      watch.logGap(hole, why);
     }
 
     /** The record at that index is not taken yet, but shows how far its partition has come. */

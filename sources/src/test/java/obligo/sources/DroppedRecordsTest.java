@@ -220,6 +220,36 @@ class DroppedRecordsTest {
     assertGapFrom100sTo(isSeen || elects ? 120_000 : 0);
   }
 
+  /** The connector is away with the brokers, which have another leader when it is back. */
+  @ParameterizedTest(name = "{0}, with a record each {1} ms")
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {"'ticks': false | 20000", "'idle': 'cut' | 20000", "'idle': 'cut' | 0"})
+  void soIsAnySilenceOfAPartitionThatIsNotSteady(String member, long everyMs) {
+    begin(TOPIC + ", " + member);
+    readUntil(100_000, everyMs);
+    node.restartAll(150_000, 0);
+    epochs++;
+    readUntil(401_000, everyMs);
+    assertGapFrom100sTo(200_000);
+    assertThat(node.logged).hasSize(1);
+  }
+
+  @Test
+  void aStraysIdIsKnownUntilItsEpochIsSealed() {
+    begin(TOPIC);
+    node.runUntil(400_000);
+    node.feed(1, List.of(part(0, 0, List.of(sale(1, 55_000), sale(2, 300_000), sale(3, 56_000)))));
+    for (int step = 0; step < 24; step++) {
+      node.feed(1, List.of(part(0, 3 + step, List.of(record("tick", 0, 60_000 + 10_000 * step)))));
+      node.runUntil(node.nowMs + 100);
+    }
+    node.feed(1, List.of(part(0, 27, List.of(sale(2, 300_000), record("tick", 0, 310_000)))));
+    node.runUntil(node.nowMs + 1000);
+    assertThat(node.sealedEvents()).containsExactly("1@55000", "3@56000", "2@300000");
+  }
+
   @Test
   void butNotSoLateInItThatProducersHaveKeptAll() {
     begin(TOPIC);

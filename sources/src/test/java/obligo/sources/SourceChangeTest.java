@@ -141,6 +141,16 @@ class SourceChangeTest {
   }
 
   @Test
+  void aMemberAndTheOneThatReplacesItPassOverEachOthersRecords() {
+    var _ = apply(FIRST, List.of("a", "b", "c", "d", "e"), "e");
+
+    for (int node : List.of(2, 4)) {
+      Source source = history.sources().withFellowReaders(history.at(node).orElseThrow().source());
+      assertThat(source.nodes()).containsExactly(2, 4);
+    }
+  }
+
+  @Test
   void aRetiredNodeKeepsItsSourceAndAnUndoneVersionLeavesNone() {
     assertThat(apply(FIRST.replace("'5s'", "'6s'"), List.of("a", "c", "d"), "c")).hasSize(1);
 

@@ -20,6 +20,7 @@ import obligo.sources.RecordMaker;
 import obligo.sources.RefusedPost;
 import obligo.sources.SourceRecord;
 import obligo.sources.SourceSettings;
+import obligo.sources.Sources;
 
 /**
  * Reads sources' records. One is passed over, or refused for an unknown node, only on the control
@@ -28,7 +29,12 @@ import obligo.sources.SourceSettings;
 final class RecordFormats {
   /** The means to read a node's records, and what they were made from. */
   private record Format(
-      long settingsId, Vocabulary known, List<State> states, long notedFields, RecordJson json) {}
+      long settingsId,
+      Sources sources,
+      Vocabulary known,
+      List<State> states,
+      long notedFields,
+      RecordJson json) {}
 
   private record Read<T>(T records, Vocabulary under) {}
 
@@ -112,9 +118,11 @@ final class RecordFormats {
   private RecordJson format(int node, SourceSettings settings, Vocabulary known) {
     RuleSet rules = host.newestSources().rulebook().newest();
     long noted = host.journal(node).map(journal -> journal.knownFields().digest()).orElse(0L);
+    Sources sources = host.newestSources().sources();
     Format format = formats.get(node);
     if (format == null
         || format.settingsId != settings.versionId()
+        || format.sources != sources
         || format.known != known
         || format.states != rules.states()
         || format.notedFields != noted) {
@@ -124,8 +132,15 @@ final class RecordFormats {
       RecordJson json =
           RecordJson.of(
               settings,
-              it -> new RecordMaker(it, known, rules.states(), first.schema(), secret, areNoted));
-      format = new Format(settings.versionId(), known, rules.states(), noted, json);
+              it ->
+                  new RecordMaker(
+                      sources.withFellowReaders(it),
+                      known,
+                      rules.states(),
+                      first.schema(),
+                      secret,
+                      areNoted));
+      format = new Format(settings.versionId(), sources, known, rules.states(), noted, json);
       formats.put(node, format);
     }
     return format.json;

@@ -22,6 +22,7 @@ final class SimulatedTopic {
   /** A little over the usual {@code max_outage}. */
   private static final long LONG_MS = 55_000;
 
+  private static final int POSTS_TO_OFFER_ALL = 10;
   private static final String ID = "id";
 
   private final VirtualTime time;
@@ -54,6 +55,19 @@ final class SimulatedTopic {
   void stopBrokersFor(long ms) {
     brokersAreBackMs = Math.max(brokersAreBackMs, time.nowMs() + ms);
     outages++;
+  }
+
+  /** Another takes over after so long. A producer's request hangs there until it times out. */
+  void freezeTheLeaderFor(long ms) {
+    stopBrokersFor(ms);
+    producers.forEach(it -> it.hangsUntilMs = time.nowMs() + time.oneOf(0L, 30_000L, 55_000L));
+  }
+
+  /** A host whose clock is so far ahead writes some sales to a partition. */
+  void writeStrays(int partition, long aheadMs) {
+    for (long left = time.oneOf(1L, 30L); left > 0 && time.nowMs() >= brokersAreBackMs; left--) {
+      producers.get(partition).writeAhead(aheadMs);
+    }
   }
 
   void stopConnectorFor(long ms) {
@@ -122,7 +136,7 @@ final class SimulatedTopic {
       }
       ends.add((long) log.size());
       int next = Math.min(log.size(), from + mostMessagesOfAPart);
-      if (!partition.waits()) {
+      if (!partition.waits() || posts.size() % POSTS_TO_OFFER_ALL == 0) {
         long idleAtMs = next == log.size() && cutsIdle ? at.nowMs() : 0;
         parts.add(
             new Part(number, from, next, 0, false, idleAtMs, List.copyOf(log.subList(from, next))));
@@ -148,6 +162,7 @@ final class SimulatedTopic {
 
     final List<Message> log = new ArrayList<>();
     private final Deque<Kept> kept = new ArrayDeque<>();
+    long hangsUntilMs;
 
     Producer(int partition) {
       super(SimulatedTopic.this.time, SimulatedTopic.this.cluster, partition);
@@ -168,11 +183,21 @@ final class SimulatedTopic {
           droppedInThisOutage.addAll(dropped);
         }
       }
-      while (!kept.isEmpty() && time.nowMs() >= brokersAreBackMs && cutMs() == 0 && !isPaused()) {
+      while (!kept.isEmpty()
+          && time.nowMs() >= Math.max(brokersAreBackMs, hangsUntilMs)
+          && cutMs() == 0
+          && !isPaused()) {
         Kept next = kept.remove();
         next.sales.forEach(sale -> sale.acknowledgedMs = time.nowMs());
         (lines(next.sales) + line("tick", 0, next.sinceMs)).lines().forEach(this::append);
       }
+    }
+
+    private void writeAhead(long aheadMs) {
+      var sale = new Sale(rank * NUMBERS + sales.size(), time.nowMs() + aheadMs);
+      sales.add(sale);
+      sale.acknowledgedMs = time.nowMs();
+      append(line("sale", sale.n, sale.timeMs).strip());
     }
 
     private void append(String line) {

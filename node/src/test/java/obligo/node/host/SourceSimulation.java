@@ -45,7 +45,9 @@ final class SourceSimulation {
     REPEAT_OLD_POSTS,
     MOVE_THE_CLOCKS,
     STOP_THE_BROKERS,
-    STOP_THE_CONNECTOR
+    STOP_THE_CONNECTOR,
+    FREEZE_A_BROKER,
+    WRITE_FROM_THE_FUTURE
   }
 
   /** Ways in which a writer loses posts for good, or is locked out, and a process sees it. */
@@ -140,7 +142,7 @@ final class SourceSimulation {
       case NAMED -> posted + names + lateness + id + retry;
       case ANY -> posted + "'any'" + lateness + id + retry;
       case ARRIVAL -> "'from': 'http', 'time': 'arrival'" + id + retry;
-      case TOPIC -> read + lateness + id;
+      case TOPIC -> read + lateness + id + time.oneOf("", ", 'ticks': true");
       case TOPIC_THAT_CUTS -> read + lateness + id + ", 'idle': 'cut'";
     };
   }
@@ -295,6 +297,11 @@ final class SourceSimulation {
       }
       case STOP_THE_BROKERS -> topic.orElseThrow().stopBrokersFor(ms);
       case STOP_THE_CONNECTOR -> topic.orElseThrow().stopConnectorFor(ms);
+      case FREEZE_A_BROKER -> topic.orElseThrow().freezeTheLeaderFor(Math.clamp(ms, 2000, 20_000));
+      case WRITE_FROM_THE_FUTURE -> {
+        topic.orElseThrow().writeStrays(writer.rank, 60_000 + ms);
+        allIsWellMs = Math.max(allIsWellMs, time.nowMs() + 60_000 + ms);
+      }
       case MOVE_THE_CLOCKS -> {
         long errorMs = time.between(-200_000, 200_000);
         mostClockErrorMs = Math.max(mostClockErrorMs, errorMs);
@@ -383,7 +390,8 @@ final class SourceSimulation {
       case REPEAT_OLD_POSTS -> kind == Kind.EXACT || topic.isPresent();
       case RESTORE -> kind == Kind.EXACT || kind == Kind.NAMED || kind == Kind.TOPIC;
       case SKIP -> kind == Kind.EXACT || kind == Kind.NAMED;
-      case STOP_THE_BROKERS, STOP_THE_CONNECTOR -> topic.isPresent();
+      case STOP_THE_BROKERS, STOP_THE_CONNECTOR, FREEZE_A_BROKER, WRITE_FROM_THE_FUTURE ->
+          topic.isPresent();
       case DROP_POSTS -> kind == Kind.NAMED || kind == Kind.ANY;
       case SPOIL_A_LINE -> topic.isEmpty();
       // These two take a writer's own delays for idleness.
