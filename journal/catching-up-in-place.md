@@ -31,6 +31,8 @@ Only the last was built.
 
 **The snapshot is lent.** A partition takes a snapshot after each 2 MiB of log. On a link with little to spare, a larger one was always replaced before it had come. The leader now keeps second links to it and its shelves for that seat, until it is done or has been silent for five minutes.
 
+**Chunks travel deflated.** With ten broken rules for each sale, a follower needed 170 kbit/s of packed entries, while its archive grew by 2,184 kbit/s. So on a link with a third to spare, the chunks of an absence would have taken ten times as long as the absence. Deflate's quickest level makes them 15 times smaller. Over 227 kbit/s, 48 MiB then came in 160 s. Zstandard made them 21 times smaller, but would add a native library to this module. The cost on a quick link was not measured.
+
 ## State stores
 
 Each replica compacts by itself, so two stores have no file in common, and the whole store must come. The own one is deleted first only if all of this holds: another seat has pinned a sound store that is new enough; the own one is damaged, or so old that the journal cannot lead on from it; both together would use up the reserve; and the other would then fit. A store that merely fails to open stays.

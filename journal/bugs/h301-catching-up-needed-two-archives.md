@@ -15,6 +15,6 @@
 - A snapshot of several parts was lost whenever the next was saved before it had come.
 - With three full disks no entry could commit, so no retention was ever applied.
 
-**Cost.** The format `replication` is now version 9. A replica's folder may have `lent/`, and for a moment an empty file `dropped-*`. A sender keeps files for a fetcher that has died for five minutes, where a state store's were kept for one. A replica with a longer retention than its leader's loses the difference when its fetch begins, and not when it ends.
+**Cost.** The format `replication` is now version 9, and a sender deflates the chunks that are fetched. A replica's folder may have `lent/`, and for a moment an empty file `dropped-*`. A sender keeps files for a fetcher that has died for five minutes, where a state store's were kept for one. A replica with a longer retention than its leader's loses the difference when its fetch begins, and not when it ends.
 
 **Tests.** `CatchingUpTest`. `ArchiveTest.verdictsAreDroppedWithNoRoomAndACrashBeforeTheSnapshotSaysSoIsNoLoss`. In `ReplicatedStateStoreTest`, `onADiskThatIsShortAStoreThatIsTooOldGoesBeforeAnotherComes` and `aFetchGoesOnFromWhereALinkOrARestartBrokeItOff`.

@@ -128,6 +128,47 @@ class CatchingUpTest {
   }
 
   @Test
+  void verdictsTravelInFewerBytesThanTheyAreStoredIn() {
+    start(Partitions.cluster(root), settings -> settings);
+    cluster.cutOff(2);
+    end += 200_000;
+    logMore(10);
+    leaveBehind(1);
+    long stored = cluster.files(0, CHUNKS).stream().mapToLong(file -> file.toFile().length()).sum();
+    long before = cluster.bytes.get();
+
+    cluster.revive(2);
+
+    assertHolds(cluster.at(2), 0, end);
+    assertThat(cluster.bytes.get() - before).isLessThan(stored / 2);
+  }
+
+  /** Ratis keeps each of its entries in the heap, and these files have one each. */
+  @Test
+  void theEntriesThatAreHeldForAFollowerAreTakenFromRatis() {
+    start(Partitions.cluster(root), settings -> settings);
+    leaveBehind(10);
+    var filesWithRatis = new CompletableFuture<Long>();
+    var _ =
+        before(
+            Call.CHUNK,
+            chunk -> {
+              if (chunk == 1) {
+                logMore(250);
+                filesWithRatis.complete(
+                    cluster.files(cluster.leader(), "log_.*").stream()
+                        .filter(file -> !file.toString().contains("sealed"))
+                        .count());
+              }
+            });
+
+    cluster.revive(2);
+
+    assertThat(filesWithRatis.join()).isLessThan(230);
+    assertHolds(cluster.at(2), 0, end);
+  }
+
+  @Test
   void aLowerRetentionFreesADiskThatIsShortThoughNothingIsLogged() {
     start(Partitions.cluster(root), settings -> settings);
     cluster.killAll();

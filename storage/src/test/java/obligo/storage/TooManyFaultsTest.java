@@ -34,7 +34,17 @@ class TooManyFaultsTest {
   @Test
   void aLeaderMendsItsSnapshotIfThereIsNobodyToHandOverTo() throws IOException {
     try (var cluster = Journals.cluster(root, 3).startAll()) {
-      leaveSeatTwoInNeedOfADamagedSnapshot(cluster);
+      leaveSeatTwoInNeedOfADamagedSnapshot(cluster, 20);
+
+      assertHolds(cluster, 2, 60, 151);
+      feed(cluster, 151, 152);
+    }
+  }
+
+  @Test
+  void soDoesItALargeOne() throws IOException {
+    try (var cluster = withALargeSnapshot()) {
+      leaveSeatTwoInNeedOfADamagedSnapshot(cluster, 20);
 
       assertHolds(cluster, 2, 60, 151);
       feed(cluster, 151, 152);
@@ -43,15 +53,20 @@ class TooManyFaultsTest {
 
   @Test
   @KnownBug(value = "H46-rest", fails = "it has caught up")
-  void soDoesItALargeOne() throws IOException {
-    try (var cluster = Journals.cluster(root, 3).startAll()) {
-      byte[] checkpoint = new byte[300 << 10];
-      new Random(1).nextBytes(checkpoint);
-      JournalTest.saveCheckpoint(cluster, checkpoint);
-      leaveSeatTwoInNeedOfADamagedSnapshot(cluster);
+  void andOneThatIsDamagedInSeveralPlaces() throws IOException {
+    try (var cluster = withALargeSnapshot()) {
+      leaveSeatTwoInNeedOfADamagedSnapshot(cluster, 20, 299 << 10);
 
       assertSoon("it has caught up", () -> cluster.at(2).savedHere().wholeEpochs() == 151);
     }
+  }
+
+  private Cluster<Journal> withALargeSnapshot() {
+    var cluster = Journals.cluster(root, 3).startAll();
+    byte[] checkpoint = new byte[300 << 10];
+    new Random(1).nextBytes(checkpoint);
+    JournalTest.saveCheckpoint(cluster, checkpoint);
+    return cluster;
   }
 
   private static void assertSoon(String what, BooleanSupplier condition) {
@@ -60,7 +75,7 @@ class TooManyFaultsTest {
     assertThat(condition.getAsBoolean()).as(what).isTrue();
   }
 
-  private static void leaveSeatTwoInNeedOfADamagedSnapshot(Cluster<Journal> cluster)
+  private static void leaveSeatTwoInNeedOfADamagedSnapshot(Cluster<Journal> cluster, int... places)
       throws IOException {
     feed(cluster, 0, 1);
     await("seat 0 leads", () -> cluster.leader() == 0);
@@ -70,7 +85,9 @@ class TooManyFaultsTest {
     Journals.view(cluster, 0).releaseBefore(60);
     feed(cluster, 150, 151);
     await("the log is purged", () -> cluster.files(0, "log_0-.*").isEmpty());
-    Cluster.flipByte(cluster.files(0, "snapshot").getFirst(), 20);
+    for (int place : places) {
+      Cluster.flipByte(cluster.files(0, "snapshot").getFirst(), place);
+    }
 
     cluster.revive(2);
     cluster.kill(1);

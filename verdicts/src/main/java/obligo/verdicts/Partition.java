@@ -12,7 +12,7 @@ public interface Partition {
    */
   void propose(byte[] command, Consumer<byte[]> onReply);
 
-  /** Whether more commands would use up the reserve of the leader's disk, or of all followers'. */
+  /** Whether more commands would use up a disk's reserve, whichever two replicas saved them. */
   default boolean isShortOfDisk() {
     return false;
   }

@@ -13,6 +13,7 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import obligo.formats.ByteRope;
 import obligo.formats.DurableFiles;
 import obligo.verdicts.shelf.ShelfManifest;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -44,7 +45,6 @@ public final class ReplicaFolder {
   private static final Pattern ARCHIVED =
       Pattern.compile("(\\d{1,18})\\.(chunk|list\\d+|summary\\d+)");
   private static final long ROOM_TO_START_BYTES = 4 << 20;
-  private static final int LARGEST_SPARE_BYTES = 256 << 10;
 
   private final Path root;
   private final Path archive;
@@ -60,8 +60,8 @@ public final class ReplicaFolder {
   private final FolderSyncs logNames;
   private final EntrySizes entrySizes = new EntrySizes();
 
-  /** The snapshot's bytes, if they are few. */
-  private Optional<byte[]> spare = Optional.empty();
+  /** That of the snapshot's file, if there is one. */
+  private Optional<Parity> parity = Optional.empty();
 
   private long recoveredTerm;
   private volatile Snapshot snapshot = Snapshot.NONE;
@@ -189,20 +189,18 @@ public final class ReplicaFolder {
     }
   }
 
-  /** Writes a small snapshot again from memory. Returns whether it has. */
+  /** Writes the snapshot again, if it is small or damaged in one place. Returns whether it has. */
   public boolean mendSnapshot() throws IOException {
-    if (spare.isPresent()) {
-      DurableFiles.replace(snapshotFile(), spare.get());
+    Optional<ByteRope> whole = parity.flatMap(it -> it.mend(snapshotFile()));
+    if (whole.isPresent()) {
+      DurableFiles.replace(snapshotFile(), whole.get());
     }
-    return spare.isPresent();
+    return whole.isPresent();
   }
 
-  private void remember(Snapshot saved) {
+  private void remember(Snapshot saved) throws IOException {
     snapshot = saved.withoutState();
-    spare =
-        Optional.of(saved)
-            .filter(it -> !it.isNone() && it.state().size() <= LARGEST_SPARE_BYTES)
-            .map(it -> it.encode().toByteArray());
+    parity = saved.isNone() ? Optional.empty() : Optional.of(new Parity(saved.encode()));
   }
 
   public long freeBytes() {

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The older files of a long log. Ratis keeps some 200 bytes of heap for each entry that it has, so
- * these are taken from it. They hold only committed entries, follow on from the snapshot, and end
- * where Ratis's files begin. Any thread may read them, and only the supervisor changes them.
+ * these are taken from it. They hold only committed entries, leave no hole after the snapshot, and
+ * end where Ratis's files begin. Any thread may read them, and only the supervisor changes them.
  */
 public final class SealedLog {
   private static final int CACHED_FILES = 2;

@@ -89,7 +89,7 @@ public final class ReplicatedPartition implements LogPartition, Machine.Factory 
 
   @Override
   public boolean isShortOfDisk() {
-    return !replica.isMajorityRoomy();
+    return !replica.areAnyTwoRoomy();
   }
 
   @Override

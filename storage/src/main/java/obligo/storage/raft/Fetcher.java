@@ -1,5 +1,6 @@
 package obligo.storage.raft;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -12,6 +13,9 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterInputStream;
+import java.util.zip.InflaterInputStream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.storage.disk.ArchiveFile;
@@ -51,11 +55,29 @@ public final class Fetcher {
   }
 
   static void serve(Path file, long offset, ByteWriter reply) throws IOException {
+    reply.writeBytes(partOf(file, offset));
+  }
+
+  /** As they are, verdicts can be ten times the bytes of the packed entries that they came from. */
+  static void serveDeflated(Path file, ByteReader request, ByteWriter reply) throws IOException {
+    var part = new ByteArrayInputStream(partOf(file, request.readAtMost(Long.MAX_VALUE)));
+    try (var deflater = new Deflater(Deflater.BEST_SPEED)) {
+      reply.writeBytes(new DeflaterInputStream(part, deflater, PART_BYTES).readAllBytes());
+    }
+  }
+
+  private static byte[] inflate(byte[] part) throws IOException {
+    try (var in = new InflaterInputStream(new ByteArrayInputStream(part))) {
+      return in.readNBytes(PART_BYTES);
+    }
+  }
+
+  private static byte[] partOf(Path file, long offset) throws IOException {
     try (FileChannel in = FileChannel.open(file)) {
-      reply.writeBytes(Channels.newInputStream(in.position(offset)).readNBytes(PART_BYTES));
+      return Channels.newInputStream(in.position(offset)).readNBytes(PART_BYTES);
     } catch (NoSuchFileException _) {
       // The asker must be able to tell this from a call that has failed.
-      reply.writeBytes(new byte[0]);
+      return new byte[0];
     }
   }
 
@@ -125,12 +147,13 @@ public final class Fetcher {
         Files.newOutputStream(draft, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
       for (long at = Files.size(draft); !closing.getAsBoolean(); at += PART_BYTES) {
         long offset = at;
-        byte[] part =
+        byte[] sent =
             peers.ask(
                 seat,
                 call,
                 name.andThen(request -> request.writeVarint(offset)),
                 ByteReader::readBytes);
+        byte[] part = call == Peers.Call.CHUNK ? inflate(sent) : sent;
         out.write(part);
         if (part.length < PART_BYTES) {
           return;

@@ -351,8 +351,13 @@ public final class Member implements AutoCloseable {
    * Whether the followers that answer are all short of room, so that one of them must use it up.
    */
   boolean followersLackRoom() {
-    List<Room> rooms = senders.values().stream().flatMap(each -> each.room().stream()).toList();
-    return !rooms.isEmpty() && !rooms.contains(Room.AMPLE);
+    return senders.values().stream().anyMatch(Sender::isAnswering)
+        && senders.values().stream().noneMatch(Sender::mayHaveRoom);
+  }
+
+  /** Whether both could go on without this replica, unless they have said otherwise. */
+  boolean followersMayHaveRoom() {
+    return !senders.isEmpty() && senders.values().stream().allMatch(Sender::mayHaveRoom);
   }
 
   /** Keeps Ratis from stepping down for want of replies that a narrow link holds back. */

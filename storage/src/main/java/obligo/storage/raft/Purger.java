@@ -2,6 +2,7 @@ package obligo.storage.raft;
 
 import java.io.IOException;
 import java.util.List;
+import obligo.storage.disk.LentFiles;
 import obligo.storage.disk.ReplicaFolder;
 
 /**
@@ -10,10 +11,8 @@ import obligo.storage.disk.ReplicaFolder;
  * next entry gone again, and would fetch snapshots for ever.
  */
 final class Purger {
-  /** A follower that needs more than these, or has died, must fetch a later snapshot. */
+  /** A follower that needs more than this allows, or has died, must fetch a later snapshot. */
   private static final int FREE_BYTES_FOR_EACH_HELD = 4;
-
-  private static final int MOST_HELD_ENTRIES = 16_384;
 
   private final Member member;
   private final Peers peers;
@@ -34,7 +33,8 @@ final class Purger {
     for (Sender sender : senders()) {
       long held = sender.heldFrom();
       if (held <= index
-          && (index - held > MOST_HELD_ENTRIES || disk.logBytes(held, index) > mostBytes)) {
+          && (sender.silentMs() > LentFiles.MOST_IDLE.toMillis()
+              || disk.logBytes(held, index) > mostBytes)) {
         sender.holdFrom(Sender.NOTHING_HELD);
       }
     }

@@ -101,6 +101,12 @@ public final class Replica implements AutoCloseable {
     return supervisor.isRoomy() && supervisor.member().filter(Member::followersLackRoom).isEmpty();
   }
 
+  /** The same for some leader: this one, or the one to which it hands over for lack of room. */
+  public boolean areAnyTwoRoomy() {
+    return isMajorityRoomy()
+        || supervisor.member().filter(Member::followersMayHaveRoom).isPresent();
+  }
+
   /** Whether its own disk has more free space than the reserve. */
   public boolean isRoomy() {
     return supervisor.isRoomy();
@@ -296,7 +302,7 @@ public final class Replica implements AutoCloseable {
         // The asker's copy is bad. If ours is too, we must not lead in its place.
         supervisor.refetch(verdict);
         boolean _ = disk.lent().renew(sender);
-        Fetcher.serve(disk.archiveFile(level, verdict), in, out);
+        Fetcher.serveDeflated(disk.archiveFile(level, verdict), in, out);
       }
       case BARRIER, FRONTIER, STORE, SHELF, PLEDGE, PULSE ->
           throw new IllegalArgumentException(call + " is not answered on this thread");

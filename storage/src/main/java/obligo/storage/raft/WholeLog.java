@@ -85,10 +85,10 @@ final class WholeLog {
 
   /** If Ratis has too many entries that are applied, takes its oldest files from it. */
   void sealIfLong(long applied) throws IOException {
-    long after = beforeRatis().getIndex();
+    // It may still have some that the snapshot has replaced, for a follower that is catching up.
+    long unpurged = Math.min(snapshotEntry().getIndex(), ratis.get().getStartIndex() - 1);
+    long after = Math.max(sealed.last().getIndex(), unpurged);
     if (applied - after > mostInRatis) {
-      // What a snapshot has replaced is not sealed, so to keep older files would leave a hole.
-      sealed.dropThrough(snapshotEntry().getIndex());
       // An eighth at a time, so that the directory is not listed in every round.
       sealed.seal(after, applied - mostInRatis / 8 * 7L, ratis.get()::getTermIndex);
       purgeFromRatis(sealed.last().getIndex());

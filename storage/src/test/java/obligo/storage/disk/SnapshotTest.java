@@ -33,6 +33,25 @@ class SnapshotTest {
   }
 
   @Test
+  void oneFlippedBitIsMendedWhereverItIs() throws IOException {
+    byte[] state = new byte[1 << 20];
+    new SplittableRandom(1).nextBytes(state);
+    var disk = new ReplicaFolder(root, RaftGroupId.randomId());
+    disk.recover();
+    disk.save(new Snapshot(TermIndex.valueOf(1, 1), Catalog.EMPTY, state));
+    byte[] whole = Files.readAllBytes(disk.snapshotFile());
+
+    for (int place : new int[] {0, whole.length / 2, whole.length - 1}) {
+      byte[] damaged = whole.clone();
+      damaged[place] ^= 1;
+      Files.write(disk.snapshotFile(), damaged);
+
+      assertThat(disk.mendSnapshot()).isTrue();
+      assertThat(disk.snapshotFile()).hasBinaryContent(whole);
+    }
+  }
+
+  @Test
   void aStateIsSavedWithNoCopyAndLoadedWithOne() throws IOException {
     byte[] state = new byte[16 << 20];
     new SplittableRandom(1).nextBytes(state);
