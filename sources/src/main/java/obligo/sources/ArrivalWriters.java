@@ -49,7 +49,7 @@ final class ArrivalWriters extends WriterPolicy {
   }
 
   @Override
-  int rankOf(String writer) {
+  int rankOf(String writer, long epoch) {
     return 0;
   }
 

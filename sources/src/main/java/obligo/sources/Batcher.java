@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import obligo.formats.BatchBytes;
@@ -189,12 +190,19 @@ public final class Batcher {
   public Placed place(
       List<SourceRecord> records, int writer, long stampMs, Consumer<SourceRecord> onFresh) {
     earlier.advanceTo(stampMs);
-    return place(records, null, null, writer, stampMs, onFresh);
+    return place(records, null, null, _ -> writer, stampMs, onFresh);
   }
 
-  /** The same for a post. If one with its key has been saved, all its records are repeats. */
+  /**
+   * The same for a post, whose writer has a rank in each epoch. If one with its key has been saved,
+   * all its records are repeats.
+   */
   Placed place(
-      LiveSource.Post post, int writer, long stampMs, long nowMs, Consumer<SourceRecord> onFresh) {
+      LiveSource.Post post,
+      LongToIntFunction writer,
+      long stampMs,
+      long nowMs,
+      Consumer<SourceRecord> onFresh) {
     earlier.advanceTo(stampMs);
     if (!mayRepeatExpiredIds(post, nowMs)) {
       return place(post.records(), post.key(), null, writer, stampMs, onFresh);
@@ -269,7 +277,7 @@ public final class Batcher {
       List<SourceRecord> records,
       SourceRecord.@Nullable Id key,
       EarlierRecords.@Nullable Found expired,
-      int writer,
+      LongToIntFunction writer,
       long stampMs,
       Consumer<SourceRecord> onFresh) {
     Predicate<SourceRecord> isSaved = earlier.repeatsAmong(records);
@@ -281,7 +289,7 @@ public final class Batcher {
     SortedMap<Long, Content> onTime = new TreeMap<>();
     SortedMap<Long, Content> ifRestated = new TreeMap<>();
     List<SourceRecord> unplaced = new ArrayList<>();
-    boolean isByArrival = happensOnArrival(writer);
+    boolean isByArrival = happensOnArrival(writer.applyAsInt(nextEpoch));
     Predicate<SourceRecord.Id> isFresh = freshIds::containsKey;
     long repeated = 0;
     long passedOver = 0;
@@ -321,7 +329,7 @@ public final class Batcher {
     freshIds.putAll(renewed);
 
     List<EpochPart> parts = new ArrayList<>();
-    onTime.forEach((epoch, content) -> parts.add(part(epoch, content, writer)));
+    onTime.forEach((epoch, content) -> parts.add(part(epoch, content, writer.applyAsInt(epoch))));
     parts.forEach(part -> requireRoom(part, open.usage(part.epoch())));
     long late = 0;
     if (!unplaced.isEmpty()) {
@@ -334,7 +342,8 @@ public final class Batcher {
     }
     long saved = parts.stream().mapToLong(part -> part.usage().events()).sum();
     ifRestated.forEach(
-        (epoch, content) -> parts.add(partIfRestated(epoch, content, writer, parts)));
+        (epoch, content) ->
+            parts.add(partIfRestated(epoch, content, writer.applyAsInt(epoch), parts)));
     return take(
         parts,
         stampMs,
@@ -342,9 +351,12 @@ public final class Batcher {
         new RecordCounts(saved, late, repeated, passedOver, RecordCounts.Bad.among(records)));
   }
 
-  private void addTo(SortedMap<Long, Content> contents, SourceRecord record, int writer) {
+  private void addTo(
+      SortedMap<Long, Content> contents, SourceRecord record, LongToIntFunction writer) {
     long epoch = times.epochAt(record.timeMs());
-    contents.computeIfAbsent(epoch, _ -> new Content()).add(record, writer, startNs(epoch), false);
+    contents
+        .computeIfAbsent(epoch, _ -> new Content())
+        .add(record, writer.applyAsInt(epoch), startNs(epoch), false);
   }
 
   private boolean mayBeRestated(SourceRecord repeat) {
@@ -433,10 +445,11 @@ public final class Batcher {
 
   /** For records that have no epoch of their own: late ones, and those that happen on arrival. */
   private EpochPart inFirstEpochWithRoom(
-      List<SourceRecord> records, int writer, List<EpochPart> beside) {
+      List<SourceRecord> records, LongToIntFunction ranks, List<EpochPart> beside) {
     for (long epoch = Math.max(nextEpoch, times.epochAt(records.getFirst().timeMs())); ; epoch++) {
       var content = new Content();
       long startNs = startNs(epoch);
+      int writer = ranks.applyAsInt(epoch);
       for (SourceRecord record : records) {
         if (happensOnArrival(writer)) {
           content.add(record.at(Math.max(startNs, record.timeNs())), writer, startNs, false);
@@ -497,7 +510,8 @@ public final class Batcher {
         Long.MAX_VALUE,
         List.of(),
         delayed,
-        forgottenBefore);
+        forgottenBefore,
+        _ -> Long.MAX_VALUE);
   }
 
   List<Batch> batchesBefore(long before, Coverage seen) {
@@ -539,7 +553,11 @@ public final class Batcher {
     boolean isFlawed = content.isGap || mayRulesLookFor(content.passedOver, epoch);
     boolean isGap = isFlawed || !seen.covers(epoch);
     int restatedAt = content.eventsBeforeItRestates();
-    long alikeBefore = isFlawed ? epoch + 1 : seen.nextChangeAfter(epoch);
+    boolean outlastsLosses =
+        isGap
+            && restatedAt >= 0
+            && seen.lacksNothingFrom(epoch, startNs(epoch) + content.lastRestatedNs());
+    long alikeBefore = isFlawed || outlastsLosses ? epoch + 1 : seen.nextChangeAfter(epoch);
     return new Batch(
         epoch,
         0,
@@ -549,7 +567,9 @@ public final class Batcher {
         restatedAt >= 0 || turnsStatesOff(epoch, seen),
         false,
         new Batch.Marks(
-            delays, Math.max(0, restatedAt), isGap && !isFlawed && seen.coversStates(epoch)));
+            delays,
+            Math.max(0, restatedAt),
+            isGap && !isFlawed && (seen.coversStates(epoch) || outlastsLosses)));
   }
 
   /** States begin off only at a true first start, and not where one may have been forgotten. */

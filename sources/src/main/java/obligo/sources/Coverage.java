@@ -1,6 +1,7 @@
 package obligo.sources;
 
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import obligo.model.Batch;
 
@@ -14,6 +15,7 @@ import obligo.model.Batch;
  * @param gaps further epochs that may lack events
  * @param delayed the events of these epochs may have happened in any earlier one of them
  * @param forgottenBefore a late event that may have happened before this epoch may be a repeat
+ * @param lossesEndNs for an epoch, when the last loss ends that began in it or before it
  */
 record Coverage(
     long statesFrom,
@@ -22,7 +24,8 @@ record Coverage(
     long before,
     List<Epochs> gaps,
     Epochs delayed,
-    long forgottenBefore) {
+    long forgottenBefore,
+    LongUnaryOperator lossesEndNs) {
   /** From one epoch up to, but not including, another. */
   record Epochs(long from, long before) {
     static final Epochs NONE = new Epochs(0, 0);
@@ -43,6 +46,13 @@ record Coverage(
   /** Whether its journal may have lost posts that it had saved, of that epoch or later ones. */
   boolean mayHaveLostPostsSince(long epoch) {
     return from > epoch && forgottenBefore > epoch;
+  }
+
+  /**
+   * Whether the rest of an epoch is whole, so that a restatement at that time makes states known.
+   */
+  boolean lacksNothingFrom(long epoch, long timeNs) {
+    return epoch < before && !delayed.contains(epoch) && timeNs >= lossesEndNs.applyAsLong(epoch);
   }
 
   /** Of an event that is saved in this epoch, and happened so many before it. */

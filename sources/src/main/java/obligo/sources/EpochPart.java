@@ -125,6 +125,18 @@ record EpochPart(long epoch, Usage usage, byte[] content) {
       return before;
     }
 
+    /**
+     * When the last restatement is, since the epoch's start. It is an error to ask if there is
+     * none.
+     */
+    long lastRestatedNs() {
+      return events.stream()
+          .filter(Timed::restates)
+          .mapToLong(Timed::sinceStartNs)
+          .max()
+          .orElseThrow();
+    }
+
     List<Event> bareEvents() {
       return events.stream().filter(it -> !it.restates()).map(Timed::event).toList();
     }

@@ -37,6 +37,11 @@ public final class FirstWatch {
     return fromMs == SourceState.UNTIL_TOLD_MS;
   }
 
+  /** When it began to watch, or 0 if that was with its first epoch. */
+  long fromMs() {
+    return fromMs;
+  }
+
   boolean hasAnUnknownPast() {
     return fromMs > 0;
   }
@@ -50,10 +55,7 @@ public final class FirstWatch {
   void saw(SourceRecord record, long nextEpoch) {
     stated(record.timeMs(), nextEpoch);
     long timeMs = Math.max(record.timeMs(), times.startMs(nextEpoch));
-    boolean counts =
-        context.source().statesBeginOff()
-            ? record.changesState()
-            : record.restates() && timeMs >= fromMs;
+    boolean counts = context.source().statesBeginOff() && record.changesState();
     if (counts && times.epochAt(timeMs) < firstEpochOfStates()) {
       statesFromMs = timeMs;
     }
@@ -69,7 +71,7 @@ public final class FirstWatch {
     }
   }
 
-  /** A change or a restatement before the first whole epoch must not be undone there. */
+  /** A change before the first whole epoch must not be undone there. */
   long firstEpochOfStates() {
     long whole = firstWholeEpoch();
     return statesFromMs == 0

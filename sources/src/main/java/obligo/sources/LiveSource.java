@@ -233,7 +233,9 @@ public final class LiveSource {
         new Lateness.Delays(writers.claimedBy(post.writer, post.arrivedMs), post.arrivedMs);
     Batcher.Placed placed;
     try {
-      placed = batcher.place(post, writers.rankOf(post.writer), stampMs(), nowMs, delays);
+      placed =
+          batcher.place(
+              post, epoch -> writers.rankOf(post.writer, epoch), stampMs(), nowMs, delays);
     } catch (NoRoomForRecords refusal) {
       String why = String.valueOf(refusal.getMessage());
       if (refusal.kind() == Kind.IDS) {

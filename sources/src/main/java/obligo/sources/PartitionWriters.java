@@ -24,7 +24,7 @@ final class PartitionWriters extends WriterPolicy {
   }
 
   @Override
-  int rankOf(String writer) {
+  int rankOf(String writer, long epoch) {
     return Integer.parseInt(writer);
   }
 

@@ -1,6 +1,7 @@
 package obligo.sources;
 
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import obligo.model.Batch;
 import obligo.model.EpochTimes;
 
@@ -48,6 +49,13 @@ final class Sealer {
         completeMs == Long.MAX_VALUE ? Long.MAX_VALUE : times.epochAt(completeMs),
         state.doubts.gapsBefore(dueBefore),
         writers.delayedEpochs(),
-        state.forgotten.beforeEpoch(times));
+        state.forgotten.beforeEpoch(times),
+        this::lossesEndNs);
+  }
+
+  private long lossesEndNs(long epoch) {
+    long wholeFromMs = Math.max(state.firstWatch.fromMs(), state.lostUntilMs);
+    return Math.max(
+        TimeUnit.MILLISECONDS.toNanos(wholeFromMs), state.doubts.endNsOfGapsThrough(epoch));
   }
 }

@@ -64,9 +64,9 @@ abstract sealed class WriterPolicy
     return state.frontiers.before(claimedMs).isEmpty();
   }
 
-  /** What orders a writer's events among those of the same time. */
-  int rankOf(String writer) {
-    return Math.max(0, state.source.timing().writers().indexOf(writer));
+  /** What orders a writer's events among those of the same time in an open epoch. */
+  int rankOf(String writer, long epoch) {
+    return state.writerOrder.rankOf(writer, epoch);
   }
 
   Waiting waiting(long nowMs) {

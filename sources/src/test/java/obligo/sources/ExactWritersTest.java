@@ -5,12 +5,14 @@ import static obligo.sources.TestNode.sale;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import obligo.model.Batch;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExactWritersTest {
   private static final String EXACT = "'time': '/ts', 'unit': 'ms', 'exact': true, 'writers': ";
@@ -195,6 +197,74 @@ class ExactWritersTest {
       node.runUntil(seq * 5_000L);
     }
     assertThat(node.oldestEntrysStampMs()).isGreaterThan(150_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {EXACT + "['b', 'c']", EXACT + "['c', 'b', 'a']"})
+  void aChangeOfTheListMovesNoEventThatIsSaved(String members) {
+    var node = new TestNode(EXACT + "['a', 'b', 'c']");
+    node.post("a", 1, 0, "", "last");
+    node.post("c", 1, 0, sale(1, 1_000));
+    node.post("b", 1, 0, sale(3, 1_000));
+    node.apply(members);
+    node.failOverFor(0);
+    node.post("c", 2, 2_000, sale(2, 1_000));
+    node.post("b", 2, 2_000, "");
+    node.runUntil(2_000);
+    assertThat(node.sealedEvents()).containsExactly("3@1000", "1@1000", "2@1000");
+  }
+
+  @Test
+  void aNewListOrdersTheEpochsThatHeldNothing() {
+    var node = new TestNode(TWO);
+    node.post("a", 1, 0, sale(1, 100));
+    node.apply(EXACT + "['b', 'a']");
+    node.post("a", 2, 900, sale(3, 200));
+    node.post("b", 1, 900, sale(2, 100) + sale(4, 200));
+    node.runUntil(1_000);
+    assertThat(node.sealedEvents()).containsExactly("1@100", "2@100", "4@200", "3@200");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1049, false", "1050, true", "1099, true"})
+  void aRestatementCountsInTheEpochInWhichAGapEndsUnlessItIsBeforeThatEnd(
+      long atMs, boolean counts) {
+    var node = new TestNode(ONE + ", 'states': 'reset'");
+    node.post("a", 1, 500, "");
+    node.post("a", 2, 1_050, record("reset", 0, atMs) + record("opened", 1, atMs), "gap");
+    node.post("a", 3, 2_000, "");
+    node.failOverFor(0);
+    node.runUntil(2_000);
+    assertThat(node.gaps()).startsWith(500L).endsWith(1_000L);
+    assertThat(restatesForGood(node)).isEqualTo(counts ? List.of(1_000L) : List.of());
+  }
+
+  @Test
+  void norDoesItCountIfAnotherWritersGapBeginsAfterItInThatEpoch() {
+    var node = new TestNode(TWO + ", 'states': 'reset'");
+    node.post("a", 1, 500, "");
+    node.post("b", 1, 1_070, "");
+    node.post("a", 2, 1_050, record("reset", 0, 1_050), "gap");
+    node.post("b", 2, 1_080, "", "gap");
+    node.post("a", 3, 2_000, "");
+    node.post("b", 3, 2_000, "");
+    node.runUntil(2_000);
+    assertThat(restatesForGood(node)).isEmpty();
+  }
+
+  @Test
+  void aFirstRestatementCountsThoughAnotherWritersFirstPostComesAfterIt() {
+    var node = new TestNode(TWO + ", 'states': 'reset'");
+    node.beginAt(1_000);
+    node.post("a", 1, 9_000, record("reset", 0, 2_050));
+    node.failOverFor(0);
+    node.post("b", 1, 9_000, sale(1, 1_050));
+    node.runUntil(9_000);
+    assertThat(restatesForGood(node)).containsExactly(2_000L);
+  }
+
+  private static List<Long> restatesForGood(TestNode node) {
+    return node.startsOf(it -> it.restate() && it.forStates().end() == Batch.End.SEAL);
   }
 
   @Test

@@ -150,7 +150,7 @@ class RepeatsWithAddedFieldsTest {
     long nowMs = Shop.NOON_MS + stampMs;
     List<SourceRecord> records = json(known).read(line.getBytes(UTF_8), 0, nowMs, _ -> {});
     var post = new LiveSource.Post("a", records, nowMs, 0, false);
-    Batcher.Placed placed = successor().place(post, 0, stampMs, nowMs, _ -> {});
+    Batcher.Placed placed = successor().place(post, _ -> 0, stampMs, nowMs, _ -> {});
     entries.add(placed.entry());
     return placed.counts().saved();
   }
