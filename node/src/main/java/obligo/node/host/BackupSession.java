@@ -162,6 +162,19 @@ final class BackupSession {
     return isPartition(group)
         ? host.partition(host.cluster().layout().partitionOf(group))
             .flatMap(PartitionReplica::awaitWhyUnfit)
-        : host.journal(group).flatMap(journal -> journal.review().refusal());
+        : host.journal(group).flatMap(BackupSession::whyUnsound);
+  }
+
+  /** A local journal goes on taking events after a loss, since its ledger may send it all again. */
+  private static Optional<String> whyUnsound(JournalReplica journal) {
+    Optional<String> refusal = journal.review().refusal();
+    if (refusal.isPresent() || journal.group().seats().size() > 1) {
+      return refusal;
+    } else if (journal.firstUnloggedEpoch().isEmpty()) {
+      return Optional.of("it has yet to hear from the verdict log whether it has lost epochs");
+    }
+    return journal
+        .lostEpochs()
+        .map(it -> "it has lost epochs %d to %d".formatted(it.first(), it.last()));
   }
 }
