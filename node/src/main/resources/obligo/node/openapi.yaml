@@ -412,7 +412,7 @@ paths:
                 base: {type: integer, description: The version that it replaces. It must be the newest.}
                 dry_run: {type: boolean, description: Only say what would change.}
                 start: {type: [string, "null"], enum: [now, null], description: "With `now`, every rule starts with the version, and history that was not kept is unknown."}
-                sources: {type: [string, "null"], description: "The text of sources.json. Without it, every source stays as it is."}
+                sources: {type: [string, "null"], description: "The text of sources.json. Without it, every source stays as it is. Send records that fit both settings until `/v1/status` shows this version as the `settings_version` of each changed source."}
                 by: {type: string, maxLength: 200, description: "Who makes the change, in one line."}
                 why: {type: string, maxLength: 2000, description: "The reason, in one line."}
                 abandon:
@@ -1137,7 +1137,7 @@ components:
       type: object
       required: [settled, processes, nodes, partitions, costly]
       properties:
-        settled: {type: boolean, description: Every instance of every saved epoch has its verdict in the log.}
+        settled: {type: boolean, description: Every instance of every saved epoch has its verdict in the log. It is false for good once a partition has `missing_before`.}
         stopped:
           description: The nodes and partitions whose monitors cannot do all their work, each with why and what to do.
           type: object
@@ -1191,6 +1191,7 @@ components:
         progressed_through: {type: [integer, "null"], format: int64}
         open_instances: {type: [integer, "null"], format: int64}
         stopped: {type: [string, "null"], description: Why its hub cannot do all its work.}
+        missing_before: {type: [integer, "null"], format: int64, description: "If a loss of its verdicts was accepted, the epoch before which some may be missing."}
 
     CostlyRules:
       description: Rules that are late because of what they cost. A change that names one in `abandon` makes its open instances undecided.

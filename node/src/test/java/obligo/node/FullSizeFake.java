@@ -93,7 +93,7 @@ final class FullSizeFake implements AutoCloseable {
         NODES + 24,
         List.of(),
         list(NODES, FullSizeFake::node),
-        list(8, n -> new ClusterStatus.Partition(n, "log-" + n, 9000L, 500L, null)),
+        list(8, n -> new ClusterStatus.Partition(n, "log-" + n, 9000L, 500L, null, null)),
         list(NODES - 1, n -> new Overview.Wait("n" + (n < 7 ? n : n + 1), "n7", 1000)),
         List.of(),
         "c0_",

@@ -1,6 +1,7 @@
 package obligo.cli.operate;
 
 import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
@@ -19,6 +20,7 @@ import obligo.cli.Words;
 import obligo.node.report.ClusterStatus;
 import obligo.node.report.ClusterStatus.Member;
 import obligo.node.report.ClusterStatus.Node;
+import obligo.node.report.MissingVerdicts;
 import obligo.node.report.Trouble;
 import obligo.node.report.Trouble.Cause;
 import obligo.sources.Assumption;
@@ -113,6 +115,12 @@ record StatusText(ClusterStatus status, boolean all) {
     alike(
         out,
         leaderless.stream().map(it -> "partition " + it.partition() + " has no leader").toList());
+    alike(
+        out,
+        status.partitions().stream()
+            .filter(it -> it.missingBefore() != null)
+            .map(it -> MissingVerdicts.lineOf(it.partition(), requireNonNull(it.missingBefore())))
+            .toList());
   }
 
   /** Monitors that have stopped for one reason are named together. */

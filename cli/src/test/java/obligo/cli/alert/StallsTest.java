@@ -75,7 +75,8 @@ class StallsTest {
   void aHubThatAnswersIsStalledIfSomeOfItsWorkHasStopped() {
     var partitions =
         List.of(
-            new Partition(0, "a", 9L, 0L, null), new Partition(1, "a", 9L, 5L, "abandon the rule"));
+            new Partition(0, "a", 9L, 0L, null, null),
+            new Partition(1, "a", 9L, 5L, "abandon the rule", null));
     stalls.look(overview(0, partitions), 0);
 
     assertThat(stalls.look(overview(0, partitions), 1))

@@ -44,6 +44,8 @@ import obligo.node.deployment.PortPlan;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Settings.JournalMode;
 import obligo.node.report.BackupReply.Step;
+import obligo.node.report.ClusterStatus;
+import obligo.node.report.ReportJson;
 import obligo.node.security.Grant;
 import obligo.node.security.Identity;
 import obligo.node.security.Secrets;
@@ -424,6 +426,10 @@ class BackupTest {
       assertThat(run("accept-loss", "--data", at("old"), "--yes")).isEmpty();
       int kept = shop.verdicts("").size();
       assertThat(kept).isLessThan(logged);
+      assertThat(operator.get("/v1/counts")).contains("what partition 0 has lost");
+      ClusterStatus status = ReportJson.read(operator.get("/v1/status"), ClusterStatus.class);
+      assertThat(status.partitions().getFirst().missingBefore()).isPositive();
+      assertThat(status.settled()).isFalse();
       assertThat(shop.logUntil(() -> true)).isGreaterThan(kept);
       left = shop.verdicts("").stream().map(Shop::outcome).toList();
       assertThat(run("backup", at("backups"), "--data", at("old"))).isEmpty();
@@ -507,7 +513,7 @@ class BackupTest {
   }
 
   @Test
-  @KnownBug(value = "backup", fails = "no one process can give partition")
+  @KnownBug(value = "backup", fails = "no one process can give .*partition 0")
   void aBackupIsMadeWhileTheLogHasNoLeader() throws Exception {
     try (Shop shop = Shop.create(at("old"), Settings.DEFAULT.withJournal(JournalMode.LOCAL))) {
       List.of("log-0", "log-1", "log-2").forEach(shop::stop);

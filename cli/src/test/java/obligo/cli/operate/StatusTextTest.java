@@ -42,7 +42,7 @@ class StatusTextTest {
                     false,
                     null),
                 new Node("s0", null, null, false, false, null, null, null, 0, waiting, true, null)),
-            List.of(new Partition(0, null, null, null, null)),
+            List.of(new Partition(0, null, null, null, null, null)),
             List.of(new ClusterStatus.CostlyRule("hot", "r0", 30)),
             Map.of(),
             List.of(),
@@ -121,7 +121,9 @@ class StatusTextTest {
                         it > 1_000 ? Map.of("n0", "at_gate") : Map.of()))
             .toList();
     List<Partition> partitions =
-        IntStream.range(0, 80).mapToObj(it -> new Partition(it, null, null, null, null)).toList();
+        IntStream.range(0, 80)
+            .mapToObj(it -> new Partition(it, null, null, null, null, null))
+            .toList();
     Map<String, String> stopped = new TreeMap<>();
     members.forEach(member -> stopped.put(member.name(), "the control log does not answer"));
     var status =

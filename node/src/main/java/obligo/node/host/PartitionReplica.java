@@ -1,5 +1,7 @@
 package obligo.node.host;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -200,7 +202,11 @@ public final class PartitionReplica extends Replica {
   public RuleCounts counts() {
     tend();
     long untilNanos = System.nanoTime() + COUNTING_NANOS;
-    return tally.ofTheWholeLog(name(), () -> untilNanos - System.nanoTime() > 0);
+    RuleCounts counted = tally.ofTheWholeLog(name(), () -> untilNanos - System.nanoTime() > 0);
+    List<String> missing = new ArrayList<>(counted.missing());
+    verdictsMissingBefore()
+        .ifPresent(it -> missing.add("what %s has lost before epoch %d".formatted(name(), it)));
+    return new RuleCounts(counted.version(), counted.rules(), missing);
   }
 
   Activity.Output output() {

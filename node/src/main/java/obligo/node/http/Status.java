@@ -153,7 +153,7 @@ final class Status {
   }
 
   ClusterStatus of(Deployment deployment, List<ProcessReport> reports) {
-    return new Census(deployment, reports).status();
+    return new Census(deployment, reports).status(host.verdictsMissingBefore());
   }
 
   List<ProcessReport> reports(Deployment deployment, Depth depth, String token) {

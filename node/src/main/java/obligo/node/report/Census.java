@@ -82,12 +82,15 @@ public final class Census {
     }
   }
 
-  public ClusterStatus status() {
+  /** It takes the same map as {@link MissingVerdicts}. */
+  public ClusterStatus status(Map<Integer, Long> missingBefore) {
     return new ClusterStatus(
-        settled(),
+        missingBefore.isEmpty() && settled(),
         deployment.processes().stream().map(this::member).toList(),
         names.numbers().mapToObj(this::node).toList(),
-        IntStream.range(0, layout.partitions()).mapToObj(this::partition).toList(),
+        IntStream.range(0, layout.partitions())
+            .mapToObj(it -> partition(it, missingBefore))
+            .toList(),
         costly(),
         stopped(),
         troubles(),
@@ -272,14 +275,15 @@ public final class Census {
     return counted.length == 0 ? newest : counted[counted.length / 2];
   }
 
-  private ClusterStatus.Partition partition(int partition) {
+  private ClusterStatus.Partition partition(int partition, Map<Integer, Long> missingBefore) {
     int hub = layout.hub(partition);
     return new ClusterStatus.Partition(
         partition,
         leader(hub).map(Leader::process).orElse(null),
         lead(hub).map(Lead::progressedThrough).orElse(null),
         lead(hub).map(Lead::openInstances).orElse(null),
-        leader(hub).map(leader -> leader.replica().stopped()).orElse(null));
+        leader(hub).map(leader -> leader.replica().stopped()).orElse(null),
+        missingBefore.get(partition));
   }
 
   private Optional<Leader> leader(int participant) {

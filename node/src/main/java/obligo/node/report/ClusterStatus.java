@@ -83,11 +83,13 @@ public record ClusterStatus(
    *
    * @param openInstances of the rules that its hub owns
    * @param stopped why its hub cannot do all its work, or null if it can
+   * @param missingBefore the epoch before which it may lack verdicts, if it has lost any
    */
   public record Partition(
       int partition,
       @Nullable String ledBy,
       @Nullable Long progressedThrough,
       @Nullable Long openInstances,
-      @Nullable String stopped) {}
+      @Nullable String stopped,
+      @Nullable Long missingBefore) {}
 }

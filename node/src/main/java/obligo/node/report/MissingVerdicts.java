@@ -12,11 +12,10 @@ import java.util.Map;
 public record MissingVerdicts(Map<Integer, Long> missingBefore) {
   /** A line for each partition, for people. */
   public List<String> lines() {
-    return missingBefore.entrySet().stream()
-        .map(
-            each ->
-                "partition %d may lack verdicts of the epochs before %d"
-                    .formatted(each.getKey(), each.getValue()))
-        .toList();
+    return missingBefore.entrySet().stream().map(it -> lineOf(it.getKey(), it.getValue())).toList();
+  }
+
+  public static String lineOf(int partition, long epoch) {
+    return "partition %d may lack verdicts of the epochs before %d".formatted(partition, epoch);
   }
 }

@@ -73,6 +73,10 @@ class CensusTest {
             null,
             null,
             List.of());
-    return new Census(deployment, List.of(report)).status().nodes().getFirst().behindEpochs();
+    return new Census(deployment, List.of(report))
+        .status(Map.of())
+        .nodes()
+        .getFirst()
+        .behindEpochs();
   }
 }
