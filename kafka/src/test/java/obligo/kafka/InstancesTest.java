@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import obligo.golden.KnownBug;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
 import obligo.model.Topology;
@@ -114,6 +115,13 @@ class InstancesTest {
     declaredTypes = types;
     written.namesOfLogged(line("t", oldVersion, 4, "0 met")).forEach(written::add);
     assertThat(written.hasThatOf(line("t", 1, 4, now))).isFalse();
+  }
+
+  @Test
+  @KnownBug(value = "lost-twin", fails = "left out")
+  void anEqualEventWhoseTwinWasLostGetsItsOwnVerdict() {
+    written.namesOf(line(5, "1 broken x")).forEach(written::add);
+    assertThat(written.hasThatOf(line(5, "0 broken x"))).as("left out").isFalse();
   }
 
   @Test

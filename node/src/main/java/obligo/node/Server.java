@@ -84,6 +84,7 @@ public final class Server implements AutoCloseable {
     Deployment deployment = directory.deployment();
     ProcessSpec process = deployment.process(name);
     Secrets secrets = Secrets.of(deployment);
+    secrets.requireNoSuccessor();
     Keyring keyring = new Keyring(secrets, name, Path.of(process.data()));
     if (deployment.settings().clientTls()) {
       secrets.requireCertified(process);

@@ -13,7 +13,6 @@ import obligo.language.ChangedSources;
 import obligo.language.RuleSet;
 import obligo.model.BadInput;
 import obligo.model.Topology;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a change of the rules does to one node's source.
@@ -104,20 +103,36 @@ public record SourceChange(String node, List<String> members, boolean gap) {
   }
 
   /**
-   * Whether a stopped cluster may go on with another text as its own file. Its journals would not
-   * notice, so only what needs no gap may differ, or a topic, since their offsets name that.
+   * Names a way in which the cluster's own file may not go from one text to another. Journals would
+   * not notice an edit, so only what needs no gap may differ, or a topic, since offsets name that.
+   * Once a source has been applied, the file counts only for a topic's older messages.
    */
-  public static boolean mayReplace(String ownText, String text, RuleSet first) {
+  public static Optional<String> editThatNeedsApply(
+      String earlierText, String text, SourceHistory history) {
+    RuleSet first = history.atBirth().rulebook().newest();
     Map<Integer, SourceSettings> given = SourceHistory.read(text, first);
-    return SourceHistory.read(ownText, first).entrySet().stream()
-        .allMatch(own -> mayReplace(own.getValue(), given.get(own.getKey())));
+    for (var earlier : SourceHistory.read(earlierText, first).entrySet()) {
+      int node = earlier.getKey();
+      SourceSettings old = earlier.getValue();
+      boolean counts =
+          old.source().isOfATopic() || history.at(node).filter(it -> it.version() > 1).isEmpty();
+      Optional<String> member =
+          Optional.ofNullable(given.get(node))
+              .filter(_ -> counts)
+              .flatMap(next -> memberThatNeedsApply(old, next));
+      if (member.isPresent()) {
+        return Optional.of(
+            "\"%s\" in the source of %s".formatted(member.get(), first.topology().name(node)));
+      }
+    }
+    return Optional.empty();
   }
 
-  private static boolean mayReplace(SourceSettings old, @Nullable SourceSettings next) {
-    return next != null
-        && membersThatDiffer(old, next).stream()
-            .filter(it -> !Set.of("topic", "topics", "properties").contains(it))
-            .noneMatch(it -> leavesAGap(it, old.source(), next.source()));
+  private static Optional<String> memberThatNeedsApply(SourceSettings old, SourceSettings next) {
+    return membersThatDiffer(old, next).stream()
+        .filter(it -> !Set.of("topic", "topics", "properties").contains(it))
+        .filter(it -> leavesAGap(it, old.source(), next.source()))
+        .findFirst();
   }
 
   /** The changes as they are logged. */

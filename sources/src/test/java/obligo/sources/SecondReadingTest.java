@@ -7,6 +7,8 @@ import static obligo.sources.TopicSourceTest.part;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import obligo.golden.KnownBug;
+import obligo.model.DelayedEvent;
 import obligo.sources.TopicPost.Message;
 import obligo.sources.TopicPost.Part;
 import org.junit.jupiter.api.Test;
@@ -112,6 +114,32 @@ class SecondReadingTest {
     TestNode node = readingAgain(TOPIC, 1, List.of(1L, 2L));
     node.feed(1, List.of(part(0, 0, List.of(TICK, sale(1, 4_000)))));
     assertThat(saved(node)).isEqualTo(1);
+  }
+
+  @Test
+  void aStragglerThatNoBookmarkCoversIsMarkedAsAPossibleRepeat() {
+    TestNode node = afterAJudgedStragglerWithNoBookmark();
+    assertThat(node.stepToClose()).isFalse();
+    assertThat(node.batches.stream().flatMap(it -> it.delayed().stream()))
+        .map(DelayedEvent::mayRepeat)
+        .containsExactly(true);
+  }
+
+  @Test
+  @KnownBug(value = "no-bookmark", fails = "saved again")
+  void norIsItSavedAgain() {
+    assertThat(saved(afterAJudgedStragglerWithNoBookmark())).as("saved again").isZero();
+  }
+
+  private static TestNode afterAJudgedStragglerWithNoBookmark() {
+    TestNode node = TopicSourceTest.begun(TOPIC, 1);
+    node.loseItsSite(60_000, 60_000);
+    node.noteForgottenRecords();
+    node.topic().passOverEpochsBefore(TestNode.FIRST_EPOCH + 50, List.of());
+    node.feed(1, List.of());
+    node.feed(1, List.of(Part.leap(0, TopicPost.NO_OFFSET, 0, false)));
+    node.feed(1, List.of(part(0, 0, List.of(TICK, sale(1, 4_000)))));
+    return node;
   }
 
   private static List<Long> lastBookmarkOf(TestNode node) {

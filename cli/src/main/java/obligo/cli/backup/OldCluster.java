@@ -10,6 +10,7 @@ import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -17,10 +18,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executors;
+import obligo.cli.cluster.DataFolder;
 import obligo.model.BadInput;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.ProcessSpec;
+import obligo.node.host.FolderOrigin;
 
 /**
  * The cluster of which a backup was made. What it acknowledges after a restore is lost to the new
@@ -74,6 +77,38 @@ record OldCluster(List<Deployment> deployments) {
       }
     }
     return all.stream().map(it -> it.resolveSibling("..").normalize()).toList();
+  }
+
+  /**
+   * The folders of the clusters in whose place a later one has run. That may have undone their last
+   * versions of the rules. If there are any, the newest backup is of the first.
+   */
+  static List<Path> outlivedFolders(BackupFolder backups, Manifest chosen) throws IOException {
+    List<Path> lineage = foldersOf(backups, List.of());
+    for (int last = lineage.size() - 1; last > 0; last--) {
+      if (mayHaveRun(new DataFolder(lineage.get(last)), chosen)) {
+        return lineage.subList(0, last);
+      }
+    }
+    return List.of();
+  }
+
+  private static boolean mayHaveRun(DataFolder restored, Manifest ofItsLineage) throws IOException {
+    if (!Files.exists(restored.deploymentFile())) {
+      return false;
+    }
+    Deployment deployment;
+    try {
+      deployment = restored.deployment();
+    } catch (BadInput unreadable) {
+      warnOf(unreadable);
+      return false;
+    }
+    boolean isUsed = false;
+    for (ProcessSpec process : deployment.processes()) {
+      isUsed |= !FolderOrigin.isUnusedCopy(Path.of(process.data()));
+    }
+    return isUsed && Manifest.digestOf(deployment.digestSecret()).equals(ofItsLineage.lineage());
   }
 
   private static List<Manifest.Entry> inTheNewest(BackupFolder backups, String name)

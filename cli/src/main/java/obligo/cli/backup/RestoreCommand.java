@@ -92,12 +92,13 @@ public final class RestoreCommand implements Subcommand {
     }
     List<Path> oldFolders =
         OldCluster.foldersOf(backups, Stream.ofNullable(tokens.newest).toList());
+    List<Path> outlived = OldCluster.outlivedFolders(backups, manifest);
     Deployment deployment;
     try {
       deployment =
           new Restore(backups, manifest, target, freePorts)
               .run(
-                  (ofBackup, first) -> rules.extend(ofBackup, first, backups, oldFolders),
+                  (ofBackup, first) -> rules.extend(ofBackup, first, backups, oldFolders, outlived),
                   it -> moved(it, oldFolders),
                   tokens);
     } catch (IOException | RuntimeException e) {
@@ -117,7 +118,12 @@ public final class RestoreCommand implements Subcommand {
             ? "It is a trial, so the old one may still run."
             : "Never start the old one again.",
         howToStart(deployment));
-    Sources sources = new KafkaSetUp(deployment).sources();
+    var kafka = new KafkaSetUp(deployment);
+    for (Path file : kafka.takeMissingSettingsFrom(oldFolders.reversed())) {
+      System.err.println(
+          "A topic was added after the backup. First put Kafka's settings for it in " + file);
+    }
+    Sources sources = kafka.sources();
     for (int node : sources.nodes()) {
       if (sources.at(node).filter(Source::hasUnnamedWriters).isPresent()) {
         System.err.printf(

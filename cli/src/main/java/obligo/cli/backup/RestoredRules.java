@@ -74,9 +74,14 @@ final class RestoredRules {
    * Returns the backup's state with all the later versions that can be found.
    *
    * @param oldFolders of the old cluster and its machines, which need not be there
+   * @param outlived see {@link OldCluster#outlivedFolders}
    */
   ControlState extend(
-      ControlState ofBackup, Rulebook first, BackupFolder backups, List<Path> oldFolders)
+      ControlState ofBackup,
+      Rulebook first,
+      BackupFolder backups,
+      List<Path> oldFolders,
+      List<Path> outlived)
       throws IOException {
     if (withoutLater && given != null) {
       throw new BadInput("give either --rules or --without-later-rules");
@@ -85,12 +90,17 @@ final class RestoredRules {
     }
     List<Witness> witnesses = new ArrayList<>();
     for (Path path : given == null ? oldFolders : List.of(given)) {
-      witnesses.addAll(witnessesAt(path));
+      if (given == null && outlived.contains(path)) {
+        System.err.printf(
+            "The rules in %s do not count, since a restored cluster has run in its place.%n", path);
+      } else {
+        witnesses.addAll(witnessesAt(path));
+      }
     }
     if (witnesses.isEmpty() && given != null) {
       throw new BadInput(given + " holds neither a rule-history.json nor a replica of a log");
     }
-    if (given == null) {
+    if (given == null && outlived.isEmpty()) {
       String newest = backups.names().getLast();
       witnesses.add(
           new Witness(

@@ -20,9 +20,6 @@ final class RestoredTokens {
   /** The file of a backup that says where the cluster's folder kept its tokens. */
   static final String ORIGIN = "tokens-origin";
 
-  /** The file beside a cluster's tokens that names those of the cluster restored in its place. */
-  private static final String SUCCESSOR = "tokens-successor";
-
   @Option(
       names = "--tokens",
       paramLabel = "FILE",
@@ -73,10 +70,14 @@ final class RestoredTokens {
   static List<Path> lineageOf(Path origin) throws IOException {
     Set<Path> files = new LinkedHashSet<>();
     Path file = origin;
-    while (files.add(file) && Files.exists(file.resolveSibling(SUCCESSOR))) {
-      file = Path.of(Files.readString(file.resolveSibling(SUCCESSOR)));
+    while (files.add(file) && Files.exists(noteBeside(file))) {
+      file = Path.of(Files.readString(noteBeside(file)));
     }
     return List.copyOf(files);
+  }
+
+  private static Path noteBeside(Path tokens) {
+    return new Secrets(tokens.resolveSibling("")).successorNote();
   }
 
   private static List<Path> takeLineage(Secrets restored) throws IOException {
@@ -100,7 +101,7 @@ final class RestoredTokens {
   private static boolean noteSuccessor(Path predecessor, Tokens restored) {
     try {
       DurableFiles.replaceSecret(
-          predecessor.resolveSibling(SUCCESSOR), restored.file().toAbsolutePath().toString());
+          noteBeside(predecessor), restored.file().toAbsolutePath().toString());
       return true;
     } catch (IOException e) {
       System.err.printf(

@@ -142,12 +142,14 @@ public record DataFolder(Path path) {
     return DeploymentFile.read(deploymentFile());
   }
 
+  /** {@code up} withholds the token file while its cluster has halted, and needs an operator. */
   public String token() throws IOException {
-    if (!Files.exists(tokenFile())) {
+    Path file = Files.exists(tokenFile()) ? tokenFile() : keptToken(deployment());
+    if (!Files.exists(file)) {
       throw new BadInput(
           tokenFile() + " is not there; ./obligo up writes it once the cluster serves");
     }
-    return Files.readString(tokenFile());
+    return Files.readString(file);
   }
 
   /** Makes the files of a new cluster, or checks that those here are for the same one. */
@@ -212,11 +214,15 @@ public record DataFolder(Path path) {
   /** The same token for every run, so that clients outlive a restart of the whole cluster. */
   public String operatorToken(Deployment deployment) throws IOException {
     Secrets secrets = Secrets.of(deployment);
-    Path kept = secrets.folder().resolve("operator.token");
+    Path kept = keptToken(deployment);
     if (!Files.exists(kept) || secrets.tokens().check(Files.readString(kept)).isEmpty()) {
       DurableFiles.replaceSecret(kept, secrets.tokens().issue(new Grant.Operator()));
     }
     return Files.readString(kept);
+  }
+
+  private static Path keptToken(Deployment deployment) {
+    return Secrets.of(deployment).folder().resolve("operator.token");
   }
 
   /** Clients wait for these files, so each appears whole, and the list of processes last. */
@@ -285,7 +291,7 @@ public record DataFolder(Path path) {
 
   /**
    * Until sources have been applied, {@code sources.json} may change from one run to the next, as
-   * far as {@link SourceChange#mayReplace} allows.
+   * far as {@link SourceChange#editThatNeedsApply} allows.
    */
   private void updateSources(WorkloadFolder given) throws IOException {
     WorkloadFolder own = WorkloadFolder.loadStored(Path.of(deployment().rules()));
@@ -303,8 +309,9 @@ public record DataFolder(Path path) {
               + " holds a cluster in which other nodes have sources, or of other kinds; keep those, or use another --data");
     }
     if (kept.isEmpty()
-        || SourceChange.mayReplace(
-            applied.text(), given.sourcesJson().orElseThrow(), own.ruleSet())) {
+        || SourceChange.editThatNeedsApply(
+                applied.text(), given.sourcesJson().orElseThrow(), applied)
+            .isEmpty()) {
       copySources(given, wanted);
     } else {
       keepSources(applied, given);

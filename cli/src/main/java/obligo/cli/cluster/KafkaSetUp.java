@@ -19,6 +19,7 @@ import obligo.node.security.Secrets;
 import obligo.node.security.Tokens;
 import obligo.sources.SourceHistory;
 import obligo.sources.Sources;
+import obligo.sources.Topic;
 
 /** What a deployment needs if its {@code sources.json} names topics. */
 public final class KafkaSetUp {
@@ -54,6 +55,29 @@ public final class KafkaSetUp {
     if (!Files.exists(file) || tokens.check(Files.readString(file)).isEmpty()) {
       DurableFiles.replaceSecret(file, tokens.issue(grant));
     }
+  }
+
+  /**
+   * Copies the files of Kafka's settings that it lacks from the first of these clusters that has
+   * each. Gives those that none has.
+   */
+  public List<Path> takeMissingSettingsFrom(List<Path> clusters) throws IOException {
+    List<Path> missing = new ArrayList<>();
+    for (String name : sources().topics().stream().map(Topic::properties).distinct().toList()) {
+      Path own = folder.resolve(name);
+      Optional<Path> found =
+          Stream.concat(
+                  Stream.of(own),
+                  clusters.stream().map(it -> it.resolve(DataFolder.WORKLOAD).resolve(name)))
+              .filter(Files::isReadable)
+              .findFirst();
+      if (found.isEmpty()) {
+        missing.add(own);
+      } else if (!found.get().equals(own)) {
+        DurableFiles.replaceSecret(own, Files.readString(found.get()));
+      }
+    }
+    return missing;
   }
 
   /** As far as the files on this machine say. */

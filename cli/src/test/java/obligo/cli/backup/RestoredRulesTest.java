@@ -99,6 +99,33 @@ class RestoredRulesTest {
     assertThat(refusalOf(at("other/data/log-1"))).contains("partition-", "another cluster");
   }
 
+  @Test
+  void aVersionThatARestoreHasUndoneStaysUndoneOnceThatClusterHasRun() throws Exception {
+    String first;
+    try (Shop old = Shop.create(at("old"), LOCAL)) {
+      old.sendBefore(50, 50, () -> true);
+      first = backUp();
+      change("[0,2]", "[2,2]");
+      var _ = backUp();
+    }
+    assertThat(
+            run(
+                "restore",
+                at("backups"),
+                "--data",
+                at("undone"),
+                "--backup",
+                first,
+                "--without-later-rules"))
+        .isEmpty();
+    assertThat(versionAfter("--backup", first)).as("while it has never run").isEqualTo(2);
+
+    new Shop(at("undone")).close();
+
+    assertThat(versionAfter("--backup", first)).isEqualTo(1);
+    assertThat(versionAfter("--backup", first, "--rules", at("old"))).isEqualTo(2);
+  }
+
   private String refusalOf(Path rules) {
     return run("restore", at("backups"), "--data", at("refused"), "--free-ports", "--rules", rules);
   }

@@ -1,6 +1,7 @@
 package obligo.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,6 +9,7 @@ import java.nio.file.Path;
 import obligo.cli.deploy.PackCommand;
 import obligo.golden.KnownBug;
 import obligo.node.deployment.Settings;
+import obligo.node.security.Secrets;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -37,8 +39,15 @@ class TwoClustersTest {
   }
 
   @Test
+  void theOldOneDoesNotStartFromAFolderThatTheRestoreHasSeen() {
+    assertThatThrownBy(() -> new Shop(folder.resolve("old")).close())
+        .hasMessageContaining("restored in this cluster's place");
+  }
+
+  @Test
   @KnownBug(value = "two-clusters", fails = "what the old one has acknowledged")
-  void theOldOneTakesNoEventsIfItIsStartedAgain() throws IOException {
+  void norDoesItTakeEventsOnMachinesThatWereOutOfReach() throws IOException {
+    Files.delete(new Secrets(folder.resolve("old/secrets")).successorNote());
     try (var old = new Shop(folder.resolve("old"))) {
       old.sendBefore(1, 1, () -> true);
 

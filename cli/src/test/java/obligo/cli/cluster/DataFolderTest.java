@@ -70,6 +70,34 @@ class DataFolderTest {
   }
 
   @Test
+  void commandsHaveTheTokenOfAClusterThatDoesNotServeYet() throws IOException {
+    var folder = new DataFolder(data);
+    String token = folder.operatorToken(folder.deployment());
+    folder.withdraw();
+
+    assertThat(folder.token()).isEqualTo(token);
+  }
+
+  @Test
+  void kafkasSettingsThatABackupLacksAreTakenFromAnOlderFolder(@TempDir Path old)
+      throws IOException {
+    Path workload = data.resolve(DataFolder.WORKLOAD);
+    Files.writeString(
+        workload.resolve("sources.json"),
+        "{'sources': [{'from': 'kafka', 'at': 'till', 'topic': 't', 'properties': 'k.properties', 'time': '/ts', 'lateness': '1s'}]}"
+            .replace('\'', '"'));
+    var kafka = new KafkaSetUp(new DataFolder(data).deployment());
+    assertThat(kafka.takeMissingSettingsFrom(List.of(old)))
+        .containsExactly(workload.resolve("k.properties"));
+
+    Path kept = Files.createDirectory(old.resolve(DataFolder.WORKLOAD)).resolve("k.properties");
+    Files.writeString(kept, "bootstrap.servers=broker:9092");
+
+    assertThat(kafka.takeMissingSettingsFrom(List.of(own, old))).isEmpty();
+    assertThat(workload.resolve("k.properties")).hasSameTextualContentAs(kept);
+  }
+
+  @Test
   void anEpochIsAsLongAsTheRulesSayAndOtherwiseAsTheSettingsDo(@TempDir Path other)
       throws IOException {
     Path file = new DataFolder(data).deploymentFile();

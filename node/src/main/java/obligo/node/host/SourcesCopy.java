@@ -20,7 +20,10 @@ final class SourcesCopy {
   private long savedId;
   private boolean hasWarned;
 
-  /** Takes in the copies of this data folder and of the cluster's workload. */
+  /**
+   * Takes in the copies of this data folder and of the cluster's workload. See {@link
+   * FirstSources#check}.
+   */
   SourcesCopy(Cluster cluster, Path folder) {
     this.folder = folder;
     known = cluster.knownSources();
@@ -34,6 +37,7 @@ final class SourcesCopy {
                 var _ = known.follow(copy.rulebook());
               });
     }
+    FirstSources.check(known.history(), folder);
   }
 
   /** {@code ofTheLog} is the control log's incarnation, or 0 if that is not known. */

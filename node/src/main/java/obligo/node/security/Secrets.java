@@ -37,6 +37,20 @@ public record Secrets(Path folder) {
     return folder.resolve("ca.crt");
   }
 
+  /** Once a backup has been restored in this cluster's place, it names the new one's tokens. */
+  public Path successorNote() {
+    return folder.resolve("tokens-successor");
+  }
+
+  /** Throws {@link BadInput} if so, since this one would acknowledge events that that one lacks. */
+  public void requireNoSuccessor() {
+    if (Files.exists(successorNote())) {
+      throw new BadInput(
+          "a backup has been restored in this cluster's place, so it must not run again. If you have given up the restored one, delete "
+              + successorNote());
+    }
+  }
+
   Path authorityKey() {
     return folder.resolve("ca.key");
   }

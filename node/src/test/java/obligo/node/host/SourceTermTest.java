@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.DelayedEvent;
 import obligo.node.host.SimulatedCluster.Request;
@@ -84,6 +85,26 @@ class SourceTermTest {
     assertThat(cluster.journal.batches.stream().flatMap(it -> it.delayed().stream()))
         .map(DelayedEvent::mayRepeat)
         .containsExactly(true, false);
+  }
+
+  @Test
+  @KnownBug(value = "unheard-source", fails = "its epoch")
+  void aRecordThatFitsOnlySettingsWhichTheNodeHasYetToHearOfIsNotSealedOver() {
+    var cluster = new SimulatedCluster(time, TIMED + ", 'writers': ['w']");
+    idleFor(cluster, 20);
+    long epoch = cluster.epochAt(time.nowMs());
+    String sale =
+        SimulatedWriter.line("other", 1, time.nowMs()).replace("}", ", \"is\": \"sale\"}");
+    cluster.send(cluster.leadersNumber(), new Request("w", sale, 0, 0, false, ""), _ -> {});
+    idleFor(cluster, 20);
+    cluster.findSalesBy("/is");
+    idleFor(cluster, 20);
+
+    assertThat(cluster.journal.batches)
+        .filteredOn(it -> it.epoch() <= epoch && epoch <= it.through())
+        .singleElement()
+        .as("its epoch")
+        .matches(it -> it.end() == Batch.End.GAP || !it.events().isEmpty());
   }
 
   private void idleFor(SimulatedCluster cluster, int seconds) {

@@ -1,0 +1,25 @@
+# K13, K15 and K19: repeats after a lost site or a restore
+
+These were recorded as limits of earlier fixes. A model looked at each again at 67d68aa7.
+
+## K13: a post by arrival that a release before 0.3.0 saved twice
+
+**It is open.** [The proof](read-again-counts-twice.md#why-no-later-release-can-count-it-rightly) rules out `met` and `broken`, and leaves `undecided`. That would take a late event with no fields that doubts only counts and sums, from the loss to the upgrade. It was not built:
+
+- A late event with no fields now stands for any event, under every rule. A second kind changes the journal, the frames and the stored lists.
+- It would be added at the next upgrade, when 0.3.0 has already judged by those posts. It could help only instances that are still open.
+- Until their windows have passed the loss, every count at that node whose verdict one event could change would be `undecided`, though few posts were repeats, or none.
+
+It has no test, since what is stored is the same as for two true events.
+
+## K15: a straggler that is read again with no bookmark
+
+The [limit](../bookmarks.md) was that it counts twice. No count or sum does so: the second reading saves it as a late event from before the loss, and those are [marked as possible repeats](read-again-counts-twice.md#fix). `SecondReadingTest.aStragglerThatNoBookmarkCoversIsMarkedAsAPossibleRepeat` shows that.
+
+**What is open** is that it can trigger a second instance, in the epoch that saves it. If its partition of the log was lost too, the first verdict is gone from the log, though subscribers may have had it. The bookmark was the only record of whether the message had been read. To pass it over would lose one that had not, which is worse. The marked test is `SecondReadingTest.norIsItSavedAgain` (`no-bookmark`).
+
+## K19: a sink takes two equal events for one
+
+After a restore, the topic has the verdict of an event that is lost, and the log has one of an event with the same declared fields and epoch. The sink leaves that one out. **It is open.** [The sink sees the same](sink-repeat-an-event-whose-index-moved.md#what-no-sink-can-tell) when one event has merely moved to another index, which is far commoner. To write it with `obligo.may-repeat` would repeat the alarm of every moved event. The marked test is `InstancesTest.anEqualEventWhoseTwinWasLostGetsItsOwnVerdict` (`lost-twin`).
+
+The other half of K19 is what `--without-later-rules` asks for. The backup's rules give `broken`, and a sink with `only` has written no verdict of that instance before.
