@@ -50,6 +50,10 @@ def order_rules():
                Compare(total((-40, 0), Match("refunded", "here", SALE, "not after t")), "<=",
                        total((-40, 0), Match("collected", "here", SALE, "before t"))))
     yield Rule("card_rests", sales(0, 4), Over("always", (0, 2), Not(Match("sale", "regions", CARD, "after t"))))
+    # These two look through a whole group for what is mostly at the trigger's own node, in its own epoch.
+    yield Rule("leg_follows_collection", Atom("leg", "settlement", ("amount", "<", 0)),
+               Over("once", (0, 3), Match("collected", "all", ("part", "t.part"), "before t")))
+    yield Rule("first_sale_of_card", sales(0, 10), Not(Over("once", (0, 1), Match("sale", "all", CARD, "before t"))))
     yield Rule("card_usable", sales(3, 7), Binder("every", (-12, 0), "f", Match("frozen", "here", CARD, "before t"),
                                                   From("t", Over("once", (0, 12), Match("thawed", "here", CARD, "after f", "before t")))))
 

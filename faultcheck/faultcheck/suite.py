@@ -102,6 +102,7 @@ POSTED = "--sources http --nodes 5 --rate 400 --lean"
 FEATURES = {
     "crash-money": f"--scenario crash {MONEY} --change-rules",
     "storm-money": f"--scenario storm {MONEY} --halts --seconds 100",
+    "jabs-money": f"--scenario jabs {MONEY} --seconds 100",
     "disk-stored": f"--scenario disk {STORED} --retention 100",
     "crash-stored": f"--scenario crash {STORED} --change-rules",
     "jabs-keepers": f"--scenario jabs {KEPT} --seconds 150",

@@ -124,6 +124,16 @@ class ClockThrottleTest {
   }
 
   @Test
+  @KnownBug(value = "lagging ledgers", fails = "epochs started")
+  void nonePutsOffABacklogThatHasTakenRealTimeEither() {
+    ClockThrottle throttle = throttle(0);
+    own = () -> now > 400 && now < 720 ? 400 : now;
+    others = () -> open(Math.max(0, now - 350));
+
+    assertThat(run(throttle, 1_000)).as("epochs started").isEqualTo(now);
+  }
+
+  @Test
   void ledgersThatAreCatchingUpStillSetThePace() {
     epochsAreTimes = true;
     now = FAR;

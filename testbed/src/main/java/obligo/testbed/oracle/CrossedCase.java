@@ -38,8 +38,8 @@ public record CrossedCase(RandomCase workload, Optional<Focus> focus) {
     RuleSet declared = Rules.compile(declarations, topology);
     var values = new RandomValues(dice, topology.nodes(), Extremes.NONE);
     Optional<Focus> focus =
-        ofRules.chance(0.6)
-            ? Optional.of(new Focus(ofRules.oneOf(RuleForm.values()), ofRules.chance(0.7)))
+        ofRules.chance(0.7)
+            ? Optional.of(new Focus(ofRules.oneOf(RuleForm.values()), ofRules.chance(0.6)))
             : Optional.empty();
     List<String> rules =
         focus.isPresent()
@@ -118,10 +118,10 @@ public record CrossedCase(RandomCase workload, Optional<Focus> focus) {
   }
 
   private static List<List<Batch>> batches(Dice dice, RandomTrace trace, int nodes, int epochs) {
-    return switch (dice.below(6)) {
+    return switch (dice.below(7)) {
       case 0, 1 -> trace.batches(240 / nodes);
       case 2 -> trace.batchesWithBursts();
-      case 3 -> trace.batchesOfStories(dice.between(1, 2), epochs, dice.between(1, 2));
+      case 3, 4 -> trace.batchesOfStories(dice.oneOf(1, 1, 2), epochs, dice.between(1, 2));
       default -> trace.batchesOfStories(dice.oneOf(20, 2 * epochs), epochs, Integer.MAX_VALUE);
     };
   }

@@ -2,7 +2,7 @@ package obligo.testbed.oracle;
 
 /**
  * Writes rules that all have one {@link RuleForm} at one place, and notice a match too many or too
- * few. Some have a second part of any form, which may keep an instance open until it is stored.
+ * few. Some have a second part of any form, or a long total, which may keep an instance open until it is stored.
  */
 final class FormRules {
   private final Dice dice;
@@ -25,6 +25,8 @@ final class FormRules {
     String formula = "(" + formula(form) + ")";
     if (dice.chance(0.4)) {
       formula += dice.oneOf(" and (", " or (") + formula(anyTriggered()) + ")";
+    } else if (dice.chance(0.4)) {
+      formula += dice.oneOf(" and (", " or (") + longTotal() + ")";
     }
     if (form == RuleForm.GLOBAL) {
       return "on %s expect %s".formatted(dice.oneOf("epoch", "epoch", "start"), formula);
@@ -57,8 +59,10 @@ final class FormRules {
     };
   }
 
+  /** A change of the rules may leave one node in {@code front}, and two could then never hold. */
   private int nodes() {
-    return place.matches("all|back|front") ? dice.between(1, 2) : 1;
+    int some = place.matches("all|back|front") ? dice.between(1, 2) : 1;
+    return place.equals("front") ? 1 : some;
   }
 
   private String ordered(String test) {
@@ -91,6 +95,16 @@ final class FormRules {
             place,
             dice.oneOf("<=", ">="),
             kind.equals("sum") ? amount(12) : dice.between(1, 8));
+  }
+
+  /** On a hot key its matches are added up, and its limit is about what they come to. */
+  private String longTotal() {
+    String window = "[%d,%d]".formatted(-dice.below(40), dice.between(20, 60));
+    String matches = "done(%s) at %s".formatted(key(), place);
+    return dice.oneOf(
+        "count%s(%s) <= %d".formatted(window, matches, dice.between(10, 60)),
+        "sum%s(size of %s) <= %d".formatted(window, matches, dice.between(40, 250)),
+        "distinct%s(size of %s) <= %d".formatted(window, matches, dice.between(7, 9)));
   }
 
   /** Some are out of reach of all but a hot key. */

@@ -106,11 +106,6 @@ public final class Campaign {
     pairs.add(focus, result.paths());
   }
 
-  /** The pairs of a form of rule and a path that no run has reached, though one could have. */
-  public synchronized List<String> missedPairs() {
-    return pairs.missed();
-  }
-
   public synchronized int failedRuns() {
     return failures.values().stream().mapToInt(Integer::intValue).sum();
   }

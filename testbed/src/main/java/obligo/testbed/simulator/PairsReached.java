@@ -18,12 +18,13 @@ final class PairsReached {
   private record Pair(Focus focus, WorkPath path) {
     /**
      * A global rule runs at a hub, which has none of a node's paths and routes its own questions.
-     * Keepers serve only groups.
+     * Keepers serve only groups. The live path leaves every rule with steps to catch-up.
      */
     boolean isPossible() {
       boolean isGlobal = focus.form() == RuleForm.GLOBAL;
       return switch (path) {
-        case LIVE, CATCH_UP, STORE, TOTALS, LANES -> !isGlobal;
+        case LIVE -> !isGlobal && focus.form() != RuleForm.STEPS;
+        case CATCH_UP, STORE, TOTALS, LANES -> !isGlobal;
         case KEEPERS -> !isGlobal && focus.isAtAGroup();
         case RELAYS, INDEX_ON_DISK -> true;
       };
@@ -44,7 +45,7 @@ final class PairsReached {
   }
 
   /** The pairs that could be reached, and were not. */
-  List<String> missed() {
+  private List<String> missed() {
     return possible().filter(pair -> !runs.containsKey(pair)).map(Pair::toString).toList();
   }
 
