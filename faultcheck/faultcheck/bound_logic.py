@@ -166,6 +166,8 @@ class Match:
         return f"{self.name}({', '.join(map(str, self.tests))}) at {self.place}"
 
     def _nodes(self, trace, bound):
+        if self.place == "all":
+            return list(trace.batches)
         if isinstance(self.place, str):
             return [bound.node] if self.place == "here" else trace.groups.get(self.place, [self.place])
         place = self.place.range(bound, None, None)
