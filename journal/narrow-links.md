@@ -26,7 +26,9 @@ The connection keeps order, and a pulse is answered on the thread that reads it.
 - A follower gives its leader one election timeout in this way, from the moment that it first asks after it. An append counts from its arrival, and not from when it has been unpacked.
 - A leader tells Ratis that a follower has answered while an append to it is open and bytes move. It does not count as stuck while entries are on their way and its own disk has them. Both end when that call does.
 
-A sender cannot see how far its bytes have got. Its kernel's counters would say so on Linux, but a frozen process's kernel acknowledges megabytes. So a process that has been reading one frame for 100 ms pings its sender, and the only sign of life is that bytes arrive.
+A sender cannot see how far its bytes have got. Its kernel's counters would say so on Linux, but a frozen process's kernel acknowledges megabytes. So a process that has been reading one frame for 200 ms pings its sender, and the only sign of life is that bytes arrive.
+
+**A mistake on the way.** At first every late call sent a pulse of its own each 0.6 s, and a follower went on asking after its leader with calls that were late in their turn. The three reproductions passed. But at 227 kbit/s, where an append takes 50 s, that came to 127 messages a second. Their acknowledgements took the link's spare quarter, calls failed for being too many, and the follower fell further behind. Now those who wait for a seat share pulses, which get rarer as they take longer, and a follower has one question open at a time.
 
 A connection used to refuse frames once 2 MiB waited. One set's window could fill that, and then other sets' heartbeats and replies were dropped. The port of copies now takes 16 MiB. Each set still has at most one window waiting.
 

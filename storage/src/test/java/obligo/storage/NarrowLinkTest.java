@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import obligo.storage.raft.Peers;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -72,6 +73,21 @@ class NarrowLinkTest {
     logUpTo(cluster, 2);
 
     assertThat(cluster.termLed(0)).isEqualTo(term);
+  }
+
+  /** Their answers take the room that a follower needs in order to catch up. */
+  @Test
+  void pulsesDoNotPileUpBehindALongMessage() {
+    var pulses = new AtomicInteger();
+    cluster.beforeCall =
+        (from, to, call) -> {
+          pulses.addAndGet(from == 1 && to == 0 && call == Peers.Call.PULSE ? 1 : 0);
+          return CompletableFuture.completedFuture(null);
+        };
+
+    var _ = links.carry(0, 1, new byte[3 * LONG_MESSAGE_BYTES / 2]).join();
+
+    assertThat(pulses).hasValueLessThan(40);
   }
 
   @Test

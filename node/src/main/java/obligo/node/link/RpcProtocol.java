@@ -28,7 +28,7 @@ public final class RpcProtocol implements Transport {
   /** Each group that two processes share may have a full window of appends waiting. */
   private static final int MAX_WAITING_BYTES = 8 * MAX_MESSAGE_BYTES;
 
-  private static final Duration BETWEEN_SIGNS_OF_LIFE = Duration.ofMillis(100);
+  private static final Duration BETWEEN_SIGNS_OF_LIFE = Duration.ofMillis(200);
   private static final Duration PING_AWAITED = Duration.ofSeconds(3);
 
   /** Answers the calls of other processes. It must not block. */

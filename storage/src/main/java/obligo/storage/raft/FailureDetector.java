@@ -29,6 +29,7 @@ final class FailureDetector {
   private final Duration timeout;
   private final Map<Integer, Integer> slowdowns = new ConcurrentHashMap<>();
   private final Map<Integer, Long> heardNanos = new ConcurrentHashMap<>();
+  private final Map<Integer, CompletableFuture<?>> lastProbes = new ConcurrentHashMap<>();
   private volatile boolean isResting;
   private int toldSlowdown = 1;
   private long toldNanos = System.nanoTime();
@@ -108,15 +109,24 @@ final class FailureDetector {
 
   /** Whether the seat gives an answer that will do, or none while its machine or link is alive. */
   boolean isThere(int seat, Predicate<Pulse> willDo) {
+    CompletableFuture<?> last = lastProbes.get(seat);
+    if (last != null && !last.isDone() && hasJustSentBytes(seat)) {
+      return true; // Another pulse would only queue behind that one.
+    }
     CompletableFuture<Boolean> answer = send(seat).thenApply(it -> willDo.test(note(seat, it)));
+    lastProbes.put(seat, answer);
     return answer
         .applyToEither(
             health
                 .isAcknowledgedBy(peers.group().seats().get(seat), probeTime())
-                .thenApply(is -> is || peers.linkDelay().stillNanos(seat) < timeout.toNanos()),
+                .thenApply(is -> is || hasJustSentBytes(seat)),
             it -> it)
         .exceptionally(_ -> false)
         .join();
+  }
+
+  private boolean hasJustSentBytes(int seat) {
+    return peers.linkDelay().stillNanos(seat) < timeout.toNanos();
   }
 
   byte[] serve(int sender, ByteReader request, long termLed) {

@@ -1,7 +1,11 @@
 package obligo.storage.raft;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import obligo.storage.ProcessHealth;
 
@@ -18,6 +22,7 @@ final class LinkDelay {
   private final Peers peers;
   private final ProcessHealth health;
   private final Duration timeout;
+  private final Map<Integer, Drain> drains = new ConcurrentHashMap<>();
 
   LinkDelay(Peers peers, ProcessHealth health, Duration electionTimeout) {
     this.peers = peers;
@@ -43,21 +48,80 @@ final class LinkDelay {
   }
 
   private CompletableFuture<?> drained(int seat) {
-    var drained = new CompletableFuture<Boolean>();
-    pulseUntil(drained, seat);
-    return drained;
+    return isMoving(seat)
+        ? drains.computeIfAbsent(seat, Drain::new).await()
+        : CompletableFuture.completedFuture(null);
   }
 
-  /** A pulse may be dropped, as when its connection is replaced, so any one's answer will do. */
-  private void pulseUntil(CompletableFuture<Boolean> drained, int seat) {
-    if (drained.isDone() || !isMoving(seat)) {
-      drained.complete(true);
-      return;
+  /**
+   * Those who wait for one seat's link. They share its pulses, which get rarer the longer they
+   * take, since their answers use the same link. One may be dropped, so any later one will do.
+   */
+  private final class Drain {
+    private record Waiter(CompletableFuture<Boolean> end, long sinceNanos) {}
+
+    private final int seat;
+    private final List<Waiter> waiting = new ArrayList<>();
+    private boolean isWatching;
+    private long pulsedNanos;
+
+    Drain(int seat) {
+      this.seat = seat;
     }
-    CompletableFuture<byte[]> pulse = peers.detector().sendWithoutTimeout(seat);
-    var _ = pulse.whenComplete((_, _) -> drained.complete(true));
-    var _ = drained.thenRun(() -> pulse.cancel(false));
-    var _ = after(timeout).thenRun(() -> pulseUntil(drained, seat));
+
+    CompletableFuture<?> await() {
+      var waiter = new Waiter(new CompletableFuture<>(), System.nanoTime());
+      boolean isAlone;
+      boolean beginsToWatch;
+      synchronized (this) {
+        waiting.removeIf(it -> it.end.isDone());
+        isAlone = waiting.isEmpty();
+        waiting.add(waiter);
+        beginsToWatch = !isWatching;
+        isWatching = true;
+      }
+      if (isAlone) {
+        pulseFor(List.of(waiter));
+      }
+      if (beginsToWatch) {
+        var _ = after(timeout).thenRun(this::watch);
+      }
+      return waiter.end;
+    }
+
+    private void watch() {
+      List<Waiter> all;
+      boolean isPulseDue;
+      synchronized (this) {
+        waiting.removeIf(it -> it.end.isDone());
+        isWatching = !waiting.isEmpty();
+        if (!isWatching) {
+          return;
+        }
+        all = List.copyOf(waiting);
+        long now = System.nanoTime();
+        isPulseDue = now - pulsedNanos > (now - all.getFirst().sinceNanos) / 2;
+      }
+      if (!isMoving(seat)) {
+        release(all);
+      } else if (isPulseDue) {
+        pulseFor(all);
+      }
+      var _ = after(timeout).thenRun(this::watch);
+    }
+
+    private void pulseFor(List<Waiter> waiters) {
+      synchronized (this) {
+        pulsedNanos = System.nanoTime();
+      }
+      CompletableFuture<byte[]> pulse = peers.detector().sendWithoutTimeout(seat);
+      var _ = pulse.whenComplete((_, _) -> release(waiters));
+      var _ = waiters.getLast().end.thenRun(() -> pulse.cancel(false));
+    }
+
+    private static void release(List<Waiter> waiters) {
+      waiters.forEach(waiter -> waiter.end.complete(true));
+    }
   }
 
   private static CompletableFuture<?> after(Duration time) {
