@@ -72,14 +72,14 @@ class CatchingUpTest {
   void theChunksOfADamagedSnapshotAreUsedAgain() throws IOException {
     start(Partitions.cluster(root), settings -> settings);
     cluster.kill(2);
-    Cluster.flipByte(cluster.files(2, "snapshot").getFirst(), 20);
+    Cluster.flipByte(folderOf(2).resolve("snapshot"), 20);
     AtomicInteger fetched = before(Call.CHUNK, _ -> {});
 
     cluster.start(2);
 
     assertHolds(cluster.at(2), 0, end);
     assertThat(fetched).hasValueLessThan(3);
-    assertThat(cluster.disk(2).resolve("partition-7/damaged/archive")).doesNotExist();
+    assertThat(folderOf(2).resolve("damaged/archive")).doesNotExist();
   }
 
   @Test
@@ -104,27 +104,29 @@ class CatchingUpTest {
 
     assertHolds(cluster.at(2), 0, end);
     assertThat(fetchedLater).hasValueLessThanOrEqualTo(lacking - 30);
-    assertThat(cluster.disk(2).resolve("partition-7/incoming")).isEmptyDirectory();
+    assertThat(folderOf(2).resolve("incoming")).isEmptyDirectory();
   }
 
   @Test
   void aSnapshotComesWholeThoughItIsReplacedBetweenItsParts() {
     start(Partitions.withStateOf(root, 3 << 19), settings -> settings);
     leaveBehind(10);
-    AtomicInteger parts =
+    long own = cluster.at(2).end();
+    var _ =
         before(
             Call.SNAPSHOT,
-            part -> {
-              if (part == 2) {
-                logMore(4);
+            _ -> {
+              if (cluster.at(2).end() == own) {
+                logMore(1);
+                await("it is replaced", () -> hasSavedSnapshot(0) && hasSavedSnapshot(1));
               }
             });
 
     cluster.revive(2);
 
-    await("it has fetched", () -> parts.get() >= 2 && cluster.at(2).end() > 20);
-    assertThat(parts).hasValue(2);
-    await("the loan has ended", () -> cluster.files(cluster.leader(), "snapshot").size() == 1);
+    await("it has installed one", () -> cluster.at(2).end() > own);
+    await(
+        "the loan has ended", () -> Files.notExists(folderOf(cluster.leader()).resolve("lent/2")));
   }
 
   @Test
@@ -148,23 +150,29 @@ class CatchingUpTest {
   void theEntriesThatAreHeldForAFollowerAreTakenFromRatis() {
     start(Partitions.cluster(root), settings -> settings);
     leaveBehind(10);
-    var filesWithRatis = new CompletableFuture<Long>();
-    var _ =
-        before(
-            Call.CHUNK,
-            chunk -> {
-              if (chunk == 1) {
-                logMore(250);
-                filesWithRatis.complete(
-                    cluster.files(cluster.leader(), "log_.*").stream()
-                        .filter(file -> !file.toString().contains("sealed"))
-                        .count());
-              }
-            });
-
+    var fetching = new CompletableFuture<Void>();
+    var goesOn = new CompletableFuture<Void>();
+    cluster.beforeCall =
+        (from, _, call) -> {
+          if (from == 2 && call == Call.CHUNK) {
+            fetching.complete(null);
+            return goesOn;
+          }
+          return CompletableFuture.completedFuture(null);
+        };
     cluster.revive(2);
+    await("it is fetching", fetching::isDone);
 
-    assertThat(filesWithRatis.join()).isLessThan(230);
+    logMore(200);
+
+    await(
+        "Ratis has only some",
+        () ->
+            cluster.files(cluster.leader(), "log_.*").stream()
+                    .filter(file -> !file.toString().contains("sealed"))
+                    .count()
+                < 160);
+    goesOn.complete(null);
     assertHolds(cluster.at(2), 0, end);
   }
 
@@ -200,17 +208,23 @@ class CatchingUpTest {
   }
 
   private boolean hasSavedAll(int seat) {
+    return cluster.at(seat).end() == end
+        && hasSavedSnapshot(seat)
+        && cluster.files(seat, "log_.*").size() < 7;
+  }
+
+  private boolean hasSavedSnapshot(int seat) {
     try {
-      List<Path> files = cluster.files(seat, "snapshot");
-      return cluster.at(seat).end() == end
-          && files.size() == 1
-          && cluster.files(seat, "log_.*").size() < 7
-          && Snapshot.decode(Files.readAllBytes(files.getFirst()))
-              .filter(saved -> saved.catalog().end().count() == end)
-              .isPresent();
-    } catch (IOException loanHasJustEnded) {
+      return Snapshot.decode(Files.readAllBytes(folderOf(seat).resolve("snapshot")))
+          .filter(saved -> saved.catalog().end().count() == end)
+          .isPresent();
+    } catch (IOException notYet) {
       return false;
     }
+  }
+
+  private Path folderOf(int seat) {
+    return cluster.disk(seat).resolve("partition-7");
   }
 
   private void leaveBehind(int commands) {
