@@ -41,6 +41,7 @@ paths:
         - {name: seq, in: query, description: "The number of an exact writer's post, from 1. Only exact writers have one, and they must.", schema: {type: integer, format: int64, minimum: 1}}
         - {name: until, in: query, description: "A time in ISO 8601, or in the source's unit. An exact writer promises that no later post has a record before it. Any other says that it then had nothing more to send, and a named one's empty post must have it.", schema: {type: string}}
         - {name: last, in: query, description: "This writer will post no more, so a source of exact writers, or of any, stops waiting for it. An exact writer cannot come back.", schema: {type: boolean, const: true}}
+        - {name: bad, in: query, description: "Refuse this post if it has a bad record, even if the source would leave a gap for that.", schema: {type: string, const: refuse}}
         - {name: gap, in: query, description: "Events of any writer may have been lost, so the open epochs up to now end as gaps. With seq, only those between this writer's last until and this one.", schema: {type: boolean, const: true}}
       requestBody:
         description: >-

@@ -154,6 +154,15 @@ final class SimulatedCluster {
     }
   }
 
+  /** Takes the first writer out of the list, by a change that itself leaves no gap. */
+  void takeOut(String writer) {
+    SourceSettings next = settingsOf(firstSettings.replace("'" + writer + "', ", ""), List.of());
+    settings = new SourceSettings(next.source(), next.written(), 2, 1, 0, 0, Map.of(), List.of());
+    if (leader != null) {
+      depose();
+    }
+  }
+
   long epochAt(long ms) {
     return source.times().epochAt(START_MS + ms);
   }

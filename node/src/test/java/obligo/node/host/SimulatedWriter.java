@@ -52,6 +52,9 @@ abstract class SimulatedWriter {
   /** Its next post has a line that no node can read. */
   boolean hasABadLine;
 
+  /** Its times are rounded down to this where they may be, so that many are equal. */
+  long grainMs = 1;
+
   /** When it was last cut off or paused. */
   long outageFromMs;
 
@@ -121,7 +124,9 @@ abstract class SimulatedWriter {
   List<Sale> sell(long sinceMs, int least) {
     int first = sales.size();
     for (long left = time.between(least, 3); left > 0; left--) {
-      sales.add(new Sale(rank * NUMBERS + sales.size(), time.between(sinceMs, time.nowMs())));
+      long timeMs = time.between(sinceMs, time.nowMs());
+      long roundMs = timeMs - timeMs % grainMs;
+      sales.add(new Sale(rank * NUMBERS + sales.size(), roundMs >= sinceMs ? roundMs : timeMs));
     }
     return List.copyOf(sales.subList(first, sales.size()));
   }

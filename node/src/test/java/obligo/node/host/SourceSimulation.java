@@ -96,6 +96,9 @@ final class SourceSimulation {
       // Only an id that is a list may stand beside "events".
       settings = settings.replace("'id': '/n'", "'id': ['/n']") + ", 'states': 'off'";
     }
+    if (upheaval.filter(Upheaval::takesOutAWriter).isPresent()) {
+      settings = settings.replace("['w0'", "['old', 'w0'");
+    }
     time.tell(settings);
     cluster = new SimulatedCluster(time, settings);
     topic =
@@ -211,6 +214,14 @@ final class SourceSimulation {
     time.tell(chosen.toString());
     switch (chosen) {
       case A_FIRST_START -> {}
+      case A_DEPLOY -> deploy();
+      case A_RESTORE_FROM_BEFORE_A_DEPLOY -> {
+        postAsTheOldWriter(1, 200);
+        long backupMs = time.nowMs();
+        Runnable backup = cluster.journal.backUp();
+        deploy();
+        restore(backup, backupMs);
+      }
       case A_RESTORE_OF_AN_EMPTY_JOURNAL -> restore(emptyJournal, 0);
       case EMPTY_DISKS_THAT_ARE_PUT_BACK -> {
         cluster.killAll(5000);
@@ -240,6 +251,21 @@ final class SourceSimulation {
       }
     }
     time.runFor(time.between(0, 20_000));
+  }
+
+  /** The old writer has promised so far ahead that it may or may not leave a gap. */
+  private void deploy() {
+    writers.forEach(writer -> writer.grainMs = 1000);
+    postAsTheOldWriter(1, 200);
+    postAsTheOldWriter(2, time.nowMs() + 50_000);
+    time.runFor(time.between(5000, 70_000));
+    time.tell("the old writer is taken out");
+    cluster.takeOut("old");
+  }
+
+  private void postAsTheOldWriter(long seq, long untilMs) {
+    cluster.send(cluster.leadersNumber(), new Request("old", "", seq, untilMs, false, ""), _ -> {});
+    time.runFor(1000);
   }
 
   /** A topic's producers go over to another form as the manual says. */

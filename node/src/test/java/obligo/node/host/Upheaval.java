@@ -12,13 +12,20 @@ enum Upheaval {
   EMPTY_DISKS_THAT_ARE_PUT_BACK(Kind.NAMED),
   A_CHANGE_OF_SETTINGS(Kind.EXACT, Kind.NAMED, Kind.TOPIC),
   A_CHANGE_WHILE_THE_TOPIC_IS_NOT_READ(Kind.TOPIC),
-  A_RESTORE_FROM_BEFORE_A_CHANGE(Kind.EXACT, Kind.NAMED, Kind.TOPIC);
+  A_RESTORE_FROM_BEFORE_A_CHANGE(Kind.EXACT, Kind.NAMED, Kind.TOPIC),
+  A_DEPLOY(Kind.EXACT),
+  A_RESTORE_FROM_BEFORE_A_DEPLOY(Kind.EXACT);
 
   @SuppressWarnings("ImmutableEnumChecker") // Nothing writes to it.
   private final Kind[] kinds;
 
   Upheaval(Kind... kinds) {
     this.kinds = kinds;
+  }
+
+  /** Whether the list of writers begins with one that is then taken out. */
+  boolean takesOutAWriter() {
+    return this == A_DEPLOY || this == A_RESTORE_FROM_BEFORE_A_DEPLOY;
   }
 
   Kind kind(VirtualTime time) {
