@@ -98,6 +98,27 @@ class LostSiteTest {
     }
   }
 
+  /** The command was interrupted, and had not reached the control log's leader. */
+  @Test
+  void aLossThatOnlyTheStandInsProcessHasHeardOfReachesTheSuccessor() throws IOException {
+    try (LocalServers cluster = inThreeSites()) {
+      for (String told : OTHERS) {
+        Path marks = cluster.file.resolveSibling(cluster.deployment().process(told).data());
+        for (String lost : WEST) {
+          Files.createFile(
+              Files.createDirectories(marks.resolve("replaced")).resolve(lost + ".0.lost"));
+        }
+      }
+      OTHERS.forEach(cluster::start);
+      askAt(cluster, "c", 0);
+      Await.until("b has a stand-in", () -> verdicts(cluster).size() == 1);
+
+      replaceTheWest(cluster, 1);
+
+      assertThat(positionOnceAccepted(cluster, "b")).isEqualTo(4);
+    }
+  }
+
   @Test
   void whatNeedsALostNodeDoesNotWaitForTheLossToBeAccepted() throws IOException {
     try (LocalServers cluster = inThreeSites()) {

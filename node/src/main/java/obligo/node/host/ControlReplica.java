@@ -175,6 +175,17 @@ public final class ControlReplica implements AutoCloseable {
     return post((leading, done) -> leading.endJournal(end, done));
   }
 
+  /** Completes once it is recorded. Fails if it is refused, or this replica does not lead. */
+  CompletableFuture<?> recordLoss(String site, List<LostProcess> processes) {
+    return this.<Optional<String>>post((leading, done) -> leading.loseSite(site, processes, done))
+        .thenAccept(
+            refusal -> {
+              if (refusal.isPresent()) {
+                throw new IllegalStateException(refusal.get());
+              }
+            });
+  }
+
   /** Has the loss of a site recorded, if this replica leads, and waits. Returns why it is not. */
   Optional<String> loseSite(String site, List<LostProcess> processes) {
     if (state().lostProcesses().containsAll(processes)) {

@@ -1,15 +1,19 @@
 package obligo.node.host;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import obligo.control.JournalEnd;
+import obligo.control.LostProcess;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.BadInput;
@@ -21,8 +25,12 @@ import obligo.storage.Transport;
  * One node's {@link JournalEnd}s, as the control log has them. No method waits: one that lacks its
  * answer asks for it, and must be called again. Any thread may call it.
  *
+ * <p>A process acts on an operator's word that a site is lost before the control log has that. But
+ * a successor learns only from that log that a stand-in has run. So each end comes with the lost
+ * processes, which are recorded first.
+ *
  * <pre>
- * request = TAG node end?
+ * request = TAG node (end lost-process*)?
  * reply   = end*
  * </pre>
  */
@@ -31,6 +39,9 @@ final class JournalEnds {
 
   private static final int PATIENCE_MS = 10_000;
   private static final long BETWEEN_CALLS_NANOS = 500_000_000;
+
+  private static final CompletableFuture<Optional<String>> NO_REFUSAL =
+      CompletableFuture.completedFuture(Optional.empty());
 
   private final int node;
   private final Seats seats;
@@ -146,7 +157,10 @@ final class JournalEnds {
     var out = new ByteWriter();
     out.writeVarint(TAG);
     out.writeVarint(node);
-    news.ifPresent(end -> end.write(out));
+    if (news.isPresent()) {
+      news.get().write(out);
+      lost.unreplaced().forEach(process -> process.write(out));
+    }
     int loss = loss();
     for (String seat : seats.roster().controlSeats()) {
       var _ =
@@ -178,14 +192,27 @@ final class JournalEnds {
       if (news.isPresent() && !speaksFor(news.get().node(), caller, seats)) {
         throw new IOException(caller + " may not speak for node " + news.get().node());
       }
-      return news.map(own::endJournal)
-          .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()))
+      return recordLosses(in, seats, own)
+          .thenCompose(_ -> news.map(own::endJournal).orElse(NO_REFUSAL))
           .thenCompose(_ -> own.committedState())
           .thenApply(state -> encode(state.endsOf(node)))
           .orTimeout(PATIENCE_MS, TimeUnit.MILLISECONDS);
     } catch (IOException | BadInput e) {
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  private static CompletableFuture<?> recordLosses(ByteReader in, Seats seats, ControlReplica own) {
+    Map<String, List<LostProcess>> bySite = new TreeMap<>();
+    while (in.hasMore()) {
+      LostProcess process = LostProcess.read(in);
+      String site = seats.deployment().process(process.name()).site();
+      bySite.computeIfAbsent(site, _ -> new ArrayList<>()).add(process);
+    }
+    return CompletableFuture.allOf(
+        bySite.entrySet().stream()
+            .map(it -> own.recordLoss(it.getKey(), it.getValue()))
+            .toArray(CompletableFuture[]::new));
   }
 
   static boolean speaksFor(int node, String caller, Seats seats) {

@@ -109,6 +109,14 @@ final class LostProcesses {
         node + "." + generations, _ -> marks.isMarkedHandedOver(node, generations));
   }
 
+  /** Those that are lost, and whose machines have yet to be replaced. */
+  List<LostProcess> unreplaced() {
+    return names().stream()
+        .map(it -> new LostProcess(it, marks.of(it)))
+        .filter(lost::contains)
+        .toList();
+  }
+
   List<String> names() {
     return lost.stream().map(LostProcess::name).distinct().filter(this::isLost).sorted().toList();
   }
