@@ -162,6 +162,9 @@ class NewNodesTest {
         .containsExactlyInAnyOrder("east", "b", "c");
     Set<String> all =
         before.processes().stream().map(ProcessSpec::name).collect(Collectors.toSet());
+    assertThat(AddedNodes.placeAvoiding("east", machine, before, all).addedNodes())
+        .as("by a restore, where they are lost")
+        .hasSize(1);
     assertThatThrownBy(() -> AddedNodes.place("east", machine, before, all))
         .hasMessageContaining("which is down");
   }

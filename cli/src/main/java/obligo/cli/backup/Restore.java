@@ -125,7 +125,7 @@ record Restore(BackupFolder backups, Manifest manifest, DataFolder target, boole
                 .map(ProcessSpec::machine)
                 .min(Comparator.comparingInt(it -> before.processesOn(it).size()))
                 .orElseThrow();
-        deployment = AddedNodes.place(node, machine, before, lost);
+        deployment = AddedNodes.placeAvoiding(node, machine, before, lost);
         System.err.printf(
             "The node %s was added after the backup, and goes to %s.%n", node, machine);
       }

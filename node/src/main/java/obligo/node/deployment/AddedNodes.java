@@ -23,7 +23,20 @@ public final class AddedNodes {
    * The same while some processes are down. A new journal cannot start without all its replicas.
    */
   public static Deployment place(String name, String machine, Deployment before, Set<String> down) {
+    Deployment after = placeAvoiding(name, machine, before, down);
+    for (String seat : after.addedNodes().getLast().seats()) {
+      if (down.contains(seat)) {
+        throw new BadInput(
+            "the journal of '%s' needs a replica at %s, which is down. Start that process, and apply again"
+                .formatted(name, seat));
+      }
+    }
+    return after;
+  }
 
+  /** The same where they are lost with their site. A journal may need one, but waits for none. */
+  public static Deployment placeAvoiding(
+      String name, String machine, Deployment before, Set<String> down) {
     ProcessSpec beside =
         before.processesOn(machine).stream()
             .findFirst()
@@ -42,13 +55,6 @@ public final class AddedNodes {
     Layout layout = before.layout();
     int partition = layout.partitionOf(layout.participants() + before.addedNodes().size());
     List<String> seats = seatsFor(process, before, down);
-    for (String seat : seats) {
-      if (down.contains(seat)) {
-        throw new BadInput(
-            "the journal of '%s' needs a replica at %s, which is down. Start that process, and apply again"
-                .formatted(name, seat));
-      }
-    }
     Deployment after = before.with(new Deployment.Node(name, partition, seats), process);
     Checks.check(after);
     return after;
