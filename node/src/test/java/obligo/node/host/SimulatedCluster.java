@@ -111,6 +111,7 @@ final class SimulatedCluster {
   private @Nullable Leader leader;
   private long clockErrorMs;
   private long restoredMs;
+  private long firstUnjudgedEpoch;
   private long restoreSeenMs;
 
   SimulatedCluster(VirtualTime time, String members) {
@@ -266,6 +267,13 @@ final class SimulatedCluster {
     killAll(ms);
     backup.run();
     restoredMs = START_MS + time.nowMs() + ms;
+  }
+
+  /** Every process is down for so long, and starts again with no journal. */
+  void loseTheSite(long ms) {
+    killAll(ms);
+    firstUnjudgedEpoch = journal.frontier().next().epoch();
+    journal.loseAll(epochAt(time.nowMs() + ms));
   }
 
   /** That replica begins with an empty folder. */
@@ -606,7 +614,16 @@ final class SimulatedCluster {
 
     @Override
     public long firstUnjudgedEpoch() {
-      return 0;
+      return firstUnjudgedEpoch;
+    }
+
+    @Override
+    public List<Long> bookmark() {
+      return journal.batches.reversed().stream()
+          .map(it -> it.marks().bookmark())
+          .filter(it -> firstUnjudgedEpoch > 0 && !it.isEmpty())
+          .findFirst()
+          .orElse(List.of());
     }
 
     @Override

@@ -54,6 +54,15 @@ final class SimulatedJournal {
     };
   }
 
+  /** It begins empty, after a stand-in's gap. Its {@link #batches} stay, as they were judged. */
+  void loseAll(long gapThrough) {
+    long from = frontier.next().epoch();
+    batches.add(new Batch(from, 0, List.of(), Batch.End.GAP, gapThrough, false, false));
+    frontier = Frontier.before(gapThrough + 1);
+    posts.clear();
+    position = Optional.empty();
+  }
+
   void stallFor(long ms) {
     stalledUntilMs = Math.max(stalledUntilMs, time.nowMs() + ms);
   }

@@ -241,6 +241,15 @@ final class SourceSimulation {
         time.runFor(ms);
         changeTheSettings();
       }
+      case A_LOST_SITE_AROUND_A_CHANGE -> {
+        long ms = time.between(10_000, 40_000);
+        cluster.loseTheSite(ms);
+        time.runFor(ms - 5000);
+        changeTheSettings();
+        time.runFor(5000);
+        // Its late events change states, so the epochs that save them are gaps.
+        topicIsWholeFromMs = Long.MAX_VALUE;
+      }
       case A_RESTORE_FROM_BEFORE_A_CHANGE -> {
         long backupMs = time.nowMs();
         topicIsWholeFromMs = backupMs + 1000;
