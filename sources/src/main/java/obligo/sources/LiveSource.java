@@ -348,6 +348,15 @@ public final class LiveSource {
   public void notePutBack(long lostUntilMs) {
     state.noteLoss(lostUntilMs);
     state.forgotten.extendTo(lostUntilMs);
+    doubtWhatWasDatedAhead(lostUntilMs);
+  }
+
+  /** A post that was taken by then, and is lost, may have held any time that was allowed. */
+  public void doubtWhatWasDatedAhead(long takenUntilMs) {
+    long latestMs = takenUntilMs + state.source.timing().maxAheadMs() - 1;
+    if (!isOfATopic() && !state.source.isByArrival() && latestMs >= sealedUntilMs()) {
+      state.doubts.addGap(0, latestMs);
+    }
   }
 
   /** Events up to now may be lost, so their epochs end as gaps. Writers do not send them again. */

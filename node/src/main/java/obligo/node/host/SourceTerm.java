@@ -171,7 +171,7 @@ final class SourceTerm {
     if (Math.max(journal.sealedBefore(), context.firstEpoch())
         < journal.frontier().next().epoch()) {
       // No source has ended its last epochs, so they stand for those of a lost journal.
-      source.noteForgottenRecords(nowMs);
+      noteLostPosts(nowMs);
     }
     long servedMs = source.lastServedMs();
     if (source.isOfATopic()) {
@@ -238,9 +238,15 @@ final class SourceTerm {
         });
   }
 
+  private void noteLostPosts(long nowMs) {
+    source.noteForgottenRecords(nowMs);
+    source.doubtWhatWasDatedAhead(nowMs);
+  }
+
   /** It is saved at once, since the next leader may find no sign of it. */
   private void noteRestore(long untilMs, long nowMs) {
     source.noteRestore(untilMs);
+    source.doubtWhatWasDatedAhead(untilMs);
     var nothing = new LiveSource.Post(LiveSource.NO_WRITER, List.of(), nowMs, 0, false);
     take(nothing, nowMs, new CompletableFuture<>());
   }
@@ -516,7 +522,7 @@ final class SourceTerm {
   private void noteAnyLoss(long nowMs) {
     if (monitor.hasLostEpochs()) {
       source.noteLoss(nowMs);
-      source.noteForgottenRecords(nowMs);
+      noteLostPosts(nowMs);
       if (!hasNotedItsLoss && (context.source().isByClock() || context.source().isExact())) {
         noteRestore(nowMs, nowMs);
       }

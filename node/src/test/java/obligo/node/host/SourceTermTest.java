@@ -45,6 +45,32 @@ class SourceTermTest {
         .matches(gaps -> gaps.isEmpty() == isInTurn);
   }
 
+  @ParameterizedTest(name = "by {0}")
+  @ValueSource(strings = {"a restore", "lost_until"})
+  void aLostRecordThatWasDatedAheadIsInAGap(String way) {
+    var cluster = new SimulatedCluster(time, TIMED + ", 'writers': ['w']");
+    idleFor(cluster, 20);
+    Runnable backup = cluster.journal.backUp();
+    long aheadMs = time.nowMs() + 55_000;
+    String sale = SimulatedWriter.line("sale", 1, aheadMs);
+    cluster.send(cluster.leadersNumber(), new Request("w", sale, 0, 0, false, ""), _ -> {});
+    time.runFor(1000);
+    if (way.equals("a restore")) {
+      cluster.restore(backup, 1000);
+    } else {
+      cluster.killAll(1000);
+      backup.run();
+      cluster.lostUntilMs = VirtualTime.START_MS + time.nowMs();
+    }
+    idleFor(cluster, 200);
+
+    assertThat(cluster.journal.batches)
+        .filteredOn(it -> it.end() == Batch.End.GAP)
+        .last()
+        .matches(it -> it.through() >= cluster.epochAt(aheadMs))
+        .matches(it -> it.through() < cluster.epochAt(aheadMs + 15_000));
+  }
+
   @Test
   void aLateEventFromBeforeTheLostUntilOfAMachinesOwnFileMayBeARepeat() {
     var cluster = new SimulatedCluster(time, TIMED + ", 'writers': ['w']");
