@@ -20,7 +20,7 @@ import urllib.error
 import urllib.parse
 import urllib.request
 import uuid
-from typing import Any, Callable, Iterable, Iterator, NamedTuple, Optional
+from typing import Any, Iterable, Iterator, NamedTuple, Optional
 
 _TRY_AGAIN = (408, 429, 500, 502, 503, 504)
 _PAUSE_S = 0.2
@@ -28,7 +28,7 @@ _PAUSE_S = 0.2
 # Shorter than a source's usual retry, so that a hung process does not make events late.
 _POST_TIMEOUT_S = 4
 
-# A post that keeps failing may be on a slow link. It gets more time, up to what it needs at this speed.
+# An exact post that keeps failing may be on a slow link. It gets more time, up to what it needs at this speed.
 _SLOWEST_BYTES_A_SECOND = 8 << 10
 
 # A later post would tell the source that its writer has passed the time of one that is held up.
@@ -90,18 +90,35 @@ class Client:
         with self._in_order((os.getpid(), node, writer), _HELD_UP_S if body and not last else -math.inf, deadline):
             return self._ask(_path(node, "events"), query, body, deadline, **key)
 
-    def _ask(self, path: str, query: dict, body: Optional[bytes], deadline: float, on_failure: Callable = lambda _: None, **headers: str) -> dict:
-        timeout = _POST_TIMEOUT_S
+    def _ask(self, path: str, query: dict, body: Optional[bytes], deadline: float, **headers: str) -> dict:
         while True:
-            turn, began = self._turn, time.monotonic()
+            turn = self._turn
             try:
-                with self._open(turn, path, query, body, timeout, **headers) as answer:
+                with self._open(turn, path, query, body, _POST_TIMEOUT_S, **headers) as answer:
                     return json.load(answer)
             except (OSError, http.client.HTTPException) as failure:
-                if time.monotonic() - began >= timeout:
-                    timeout = min(2 * timeout, _POST_TIMEOUT_S + len(body or b"") / _SLOWEST_BYTES_A_SECOND)
-                on_failure(failure)
                 self._move_on(turn, failure, deadline)
+
+    def _insist(self, path: str, query: dict, body: bytes) -> dict:
+        """Tries until it has an answer. It may wait for longer than a source's retry, so it is only for exact writers."""
+        timeout: float = _POST_TIMEOUT_S
+        warned = time.monotonic()
+        while True:
+            has_timed_out = False
+            for _ in self._urls:
+                turn, began = self._turn, time.monotonic()
+                try:
+                    with self._open(turn, path, query, body, timeout) as answer:
+                        return json.load(answer)
+                except (OSError, http.client.HTTPException) as failure:
+                    has_timed_out |= time.monotonic() - began >= timeout
+                    if began - warned > self._patience:
+                        warned = began
+                        _LOG.warning("writer %s goes on trying %s: %s", query["writer"], path, failure)
+                    self._move_on(turn, failure, math.inf)
+            # Until every process has been tried, it may be they that hang, and not the link that is slow.
+            if has_timed_out:
+                timeout = min(2 * timeout, _POST_TIMEOUT_S + len(body) / _SLOWEST_BYTES_A_SECOND)
 
     @contextlib.contextmanager
     def _in_order(self, sender: tuple, held_up_s: float, deadline: float) -> Iterator[None]:
@@ -205,16 +222,8 @@ class Writer:
         with self._lock:
             query = {"writer": self._name, "seq": self._next, "until": until, "bad": bad}
             query.update({flag: "true" for flag, is_set in (("gap", gap), ("last", last)) if is_set})
-            warned = time.monotonic()
-
-            def warn(failure: Exception) -> None:
-                nonlocal warned
-                if time.monotonic() - warned > self._client._patience:
-                    warned = time.monotonic()
-                    _LOG.warning("writer %s of %s goes on trying: %s", self._name, self._node, failure)
-
             # To give up would leave it unknown whether this number is taken.
-            counts = self._client._ask(_path(self._node, "events"), query, body, math.inf, warn)
+            counts = self._client._insist(_path(self._node, "events"), query, body)
             self._next += 1
             self.until = max(until, self.until or until)
             return counts

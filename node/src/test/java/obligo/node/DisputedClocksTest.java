@@ -5,34 +5,42 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import obligo.node.deployment.Settings;
+import obligo.node.deployment.Timetable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 class DisputedClocksTest {
-  private volatile boolean isTold;
-
+  /** Two of four clocks tie as one of two does, and no restart has to wait for a dead process. */
   @Test
-  void aGoodRecordIsNotRefusedForGoodWhileOneOfOnlyTwoClocksIsSlow(@TempDir Path folder)
+  void aGoodRecordIsNotRefusedForGoodWhileHalfOfTheClocksAreSlow(@TempDir Path folder)
       throws IOException {
     String source = "{'from': 'http', 'at': 'a', 'time': '/ts', 'writers': ['w'], 'exact': true}";
-    try (LocalServers cluster = LocalServers.withSources(folder, source)) {
-      assertThat(cluster.deployment().seats(0)).containsExactly("a", "b", "c");
-      cluster.startWithClockAhead("a", Duration.ofMinutes(-10)::toMillis);
-      cluster.startWithClockAhead("c", this::leadOfAClockThatIsNotTold);
-      List.of("b", "log-0", "log-1", "log-2").forEach(cluster::start);
+    Files.writeString(
+        folder.resolve("sources.json"), ("{'sources': [" + source + "]}").replace('\'', '"'));
+    var settings =
+        Settings.DEFAULT.withTimetable(new Timetable(System.currentTimeMillis() / 100, 0, true));
+    try (var cluster =
+        new LocalServers(folder, settings, "event ask()", List.of("a", "b", "c", "d"))) {
+      var leadMs = new AtomicLong();
+      List.of("a", "b").forEach(process -> cluster.startWithClockAhead(process, leadMs::get));
+      List.of("c", "d", "log-0", "log-1", "log-2").forEach(cluster::start);
       cluster.awaitFirstSeats();
       String path = "/v1/nodes/a/events?writer=w&seq=1&until=" + Instant.now();
       Supplier<HttpResponse<String>> post =
           () ->
               cluster.send(cluster.request("a", path, cluster.token).POST(BodyPublishers.noBody()));
 
+      leadMs.set(Duration.ofMinutes(-10).toMillis());
       Await.until(
           "it asks for the post again",
           () -> {
@@ -42,18 +50,8 @@ class DisputedClocksTest {
           });
       cluster.awaitInStatus("ms behind half of the clocks");
 
-      isTold = true;
+      leadMs.set(0);
       Await.until("the post is saved", () -> post.get().statusCode() == 200);
     }
-  }
-
-  /** It stands for a dead process, which a restarted one would have to wait out first. */
-  private long leadOfAClockThatIsNotTold() {
-    if (!isTold
-        && StackWalker.getInstance()
-            .walk(frames -> frames.anyMatch(it -> it.getClassName().endsWith(".ClockCalls")))) {
-      throw new IllegalStateException("no answer");
-    }
-    return 0;
   }
 }

@@ -213,6 +213,29 @@ class PythonWritersTest {
   }
 
   @Test
+  void noProcessGetsMoreTimeBeforeAllAreTriedNorEverFromAWriterThatIsNotExact() throws IOException {
+    String program =
+        """
+        import time
+        client = obligo.Client([client._urls[0]] * 3, "token")
+        writer, timeouts = obligo.Writer(client, "a", "w"), []
+        obligo._POST_TIMEOUT_S = obligo._PAUSE_S = 0.01
+        def hang(turn, path, query, body, timeout, **headers):
+            timeouts.append(timeout)
+            time.sleep(timeout)
+            raise TimeoutError() if len(timeouts) % 5 else obligo.Refused(400, "")
+        client._open, records = hang, [{"text": "x" * 100_000}]
+        for post in lambda: client.post("a", records), lambda: writer.post(records, obligo._now()):
+            try:
+                post()
+            except obligo.Refused:
+                print(timeouts[-5:])
+        """;
+    assertThat(PythonClientTest.outputOf(NODE + program))
+        .containsExactly("[0.01, 0.01, 0.01, 0.01, 0.01]", "[0.01, 0.01, 0.01, 0.02, 0.02]");
+  }
+
+  @Test
   void aWriterCanCloseForGood() throws IOException {
     String program =
         """
