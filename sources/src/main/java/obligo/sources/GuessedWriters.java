@@ -143,6 +143,7 @@ abstract sealed class GuessedWriters extends WriterPolicy permits NamedWriters, 
   void finishedSaving(long beganMs, long nowMs) {
     if (state.hold.isStall(nowMs - beganMs)) {
       state.frontiers.hasBacklog(state.writersTimeMs(beganMs), nowMs);
+      holes.answeredSlowly(state.writersTimeMs(beganMs), state.writersTimeMs(nowMs));
     }
   }
 }

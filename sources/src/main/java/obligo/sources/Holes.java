@@ -1,5 +1,6 @@
 package obligo.sources;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,13 +9,13 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 
 /**
- * Notices when a writer's times leap from one post to the next by far more than they usually do.
- * Posts in between may be on their way, so the hole is waited for. If the writer's {@link Rhythm}
- * was steady they may have been dropped, so what stays empty ends as a gap.
+ * Notices when a writer's times leap by far more than they usually do. Posts in between may be on
+ * their way, so the hole is waited for. If the writer's {@link Rhythm} was steady they may have
+ * been dropped, so what stays empty ends as a gap.
  *
  * <p>A writer may stand still while it waits for its source. It shows that by ending its silence
- * with the post at which it stood, and with no longer backlog. Only then is its wait taken off the
- * leap that follows.
+ * with the post at which it stood, and with no longer backlog. Only such a wait, and the time for
+ * which the source kept it waiting for an answer, are taken off the leap that follows.
  *
  * <pre>
  * habit = pause runFrom stepsOfRun silence isDoubted
@@ -48,6 +49,7 @@ final class Holes {
 
   private static final class Writer {
     Rhythm rhythm = Rhythm.NONE;
+    final UsualPauses pauses = new UsualPauses();
     long posts;
 
     /** When its last post was saved, by the writers' clock. */
@@ -59,6 +61,9 @@ final class Holes {
     /** That backlog has no later time than this. */
     long endOfBacklogMs;
 
+    /** A hole that begins before this time of its own follows a loss, and so may be one. */
+    long unsettledUntilMs;
+
     /** The hold's stamp at its last post. */
     long heardStampMs;
 
@@ -66,6 +71,9 @@ final class Holes {
     long stoodAtMs;
 
     long waitedMs;
+
+    /** How long its last post waited for its answer, if that was long. */
+    long unansweredMs;
 
     /** How much of a leap from that time its wait explains. */
     long waitAt(long timeMs) {
@@ -88,6 +96,9 @@ final class Holes {
       Habit habit = state.habits.view().getOrDefault(writer, new Habit(0, 0, 0, 0, false));
       var known = new Writer();
       known.rhythm = new Rhythm(reachedMs, habit.pauseMs, habit.runFromMs, habit.stepsOfRun);
+      if (habit.pauseMs > 0) {
+        known.pauses.add(habit.pauseMs, /* isSteady= */ false);
+      }
       known.posts = POSTS_TO_KNOW_A_WRITER;
       known.heardMs = reachedMs;
       known.heardStampMs = state.hold.stampMs() - habit.silenceMs;
@@ -123,8 +134,12 @@ final class Holes {
       state.habits.remove(writer);
       return;
     }
-    // Rounded down, so that the next leader misses no hole that this one would have seen.
-    long pauseMs = rhythm.pauseMs() / STEP_OF_A_SAVED_PAUSE_MS * STEP_OF_A_SAVED_PAUSE_MS;
+    // Rounded down, so that the next leader misses no loss that this one would have seen.
+    long longestMs =
+        Math.max(
+            rhythm.pauseMs(),
+            Math.min(known.pauses.longestMs(), rhythm.longestLullMs(0) / Rhythm.PAUSES_OF_SLACK));
+    long pauseMs = longestMs / STEP_OF_A_SAVED_PAUSE_MS * STEP_OF_A_SAVED_PAUSE_MS;
     long savedSilenceMs =
         isSilent && rhythm.isSteady()
             ? Math.min(silenceMs, rhythm.longestLullMs(Frontiers.SILENT_AFTER_MS) + 1)
@@ -133,6 +148,22 @@ final class Holes {
         writer,
         new Habit(pauseMs, rhythm.runFromMs(), rhythm.stepsOfRun(), savedSilenceMs, isDoubted));
     hasUnsavedSilence |= savedSilenceMs > 0;
+  }
+
+  /** A longer hole in a steady writer's times is taken for a loss. */
+  private long longestLullMs(Writer known) {
+    long byChanceMs = Math.min(known.pauses.boundMs(), known.rhythm.longestLullMs(0));
+    return Math.max(
+        state.source.timing().maxPauseMs(), Math.max(known.rhythm.slackMs(), byChanceMs));
+  }
+
+  /**
+   * The posts that were taken between these times, of the writers' clock, are answered only now.
+   */
+  void answeredSlowly(long beganMs, long clockMs) {
+    writers.values().stream()
+        .filter(known -> known.heardMs >= beganMs && known.unansweredMs == 0)
+        .forEach(known -> known.unansweredMs = clockMs - known.heardMs);
   }
 
   void forget(String writer) {
@@ -176,21 +207,30 @@ final class Holes {
       }
       if (untilMs == 0 && reachedMs > 0) {
         awaitAnyBacklog(known, newestMs, clockMs, nowMs);
-        pauseMs = Math.max(pauseMs, leap(writer, known, reachedMs, oldestMs, nowMs));
         if (hasAStray) {
+          pauseMs = Math.max(pauseMs, leap(writer, known, reachedMs, oldestMs, nowMs));
           var _ = leap(writer, known, lastMs, newestMs, nowMs);
+        } else if (known.rhythm.isSteady() && newestMs - reachedMs > longestLullMs(known)) {
+          pauseMs = leapThrough(writer, known, timesMs, nowMs);
+        } else {
+          pauseMs = Math.max(pauseMs, leap(writer, known, reachedMs, oldestMs, nowMs));
         }
       }
     }
     if (untilMs > reachedMs && reachedMs > 0) {
       pauseMs = Math.max(pauseMs, idled(known, untilMs - reachedMs));
     }
+    if (pauseMs > 0) {
+      boolean isSteady = known.rhythm.isSteady();
+      known.pauses.add(Math.min(pauseMs, known.rhythm.slackMs()), isSteady);
+    }
     if (timesMs.length > 0 || pauseMs > 0) {
       known.rhythm = known.rhythm.afterAPauseOf(pauseMs);
     }
     long statedMs = Math.max(newestMs, untilMs);
     boolean isLive = Rhythm.isLive(statedMs, clockMs, latenessMs);
-    noteAnyWait(known, statedMs, isLive, clockMs);
+    noteAnyWait(known, statedMs, clockMs);
+    known.unansweredMs = 0;
     known.heardMs = clockMs;
     known.heardStampMs = state.hold.stampMs();
     if (statedMs > reachedMs) {
@@ -201,13 +241,13 @@ final class Holes {
     noteHabit(writer, known, nowMs);
   }
 
-  /** A post that is hardly older than usual shows a wait only while the source is held. */
-  private void noteAnyWait(Writer known, long statedMs, boolean isLive, long clockMs) {
+  /** A wait that is too short to be noted leaves no hole either. */
+  private static void noteAnyWait(Writer known, long statedMs, long clockMs) {
     long reachedMs = known.rhythm.reachedMs();
     long slackMs = known.rhythm.slackMs();
-    long waitMs = isLive ? heldSilenceMs(known, clockMs) : clockMs - known.heardMs;
+    long waitMs = clockMs - known.heardMs - Math.max(0, statedMs - reachedMs);
     boolean stoodStill = reachedMs > 0 && Math.abs(statedMs - reachedMs) <= slackMs;
-    if (stoodStill && waitMs > slackMs && (isHeld() || !isLive)) {
+    if (stoodStill && waitMs > slackMs / 2) {
       known.waitedMs = known.waitAt(reachedMs) + waitMs;
       known.stoodAtMs = reachedMs;
     }
@@ -248,6 +288,17 @@ final class Holes {
     }
   }
 
+  /** A post that spans a hole has it between two of its records. Returns its longest pause. */
+  private long leapThrough(String writer, Writer known, long[] timesMs, long nowMs) {
+    long fromMs = known.rhythm.reachedMs();
+    long pauseMs = 0;
+    for (long toMs : Arrays.stream(timesMs).sorted().toArray()) {
+      pauseMs = Math.max(pauseMs, leap(writer, known, fromMs, toMs, nowMs));
+      fromMs = Math.max(fromMs, toMs);
+    }
+    return pauseMs;
+  }
+
   /** Returns its length if it may have been an ordinary pause, and otherwise 0. */
   private long leap(String writer, Writer known, long fromMs, long toMs, long nowMs) {
     long slackMs = known.rhythm.slackMs();
@@ -255,14 +306,19 @@ final class Holes {
     if (lengthMs <= slackMs) {
       return lengthMs;
     }
-    long waitedMs = known.waitAt(fromMs);
+    long waitedMs = known.waitAt(fromMs) + known.unansweredMs;
+    known.unansweredMs = 0;
     // What happened during the wait may come in several posts, with leaps between them.
     known.stoodAtMs = toMs;
     known.waitedMs = Math.max(0, waitedMs - lengthMs);
-    boolean isALoss =
-        known.rhythm.suggestsALoss(lengthMs - waitedMs, Frontiers.SILENT_AFTER_MS)
-            && !hasEndedAcrossAHold(known, toMs, nowMs);
-    boolean isGap = isALoss || nowMs < known.doubtedUntilMs;
+    boolean isLong =
+        lengthMs - waitedMs > longestLullMs(known) && !hasEndedAcrossAHold(known, toMs, nowMs);
+    boolean isALoss = isLong && known.rhythm.isSteady();
+    // One that has made no ordinary step since its loss may only have slowed down a little.
+    boolean isUnsettled =
+        fromMs < known.unsettledUntilMs
+            && (known.rhythm.stepsOfRun() > 2 || lengthMs > Rhythm.STEADY_AFTER_MS);
+    boolean isGap = isALoss || (isLong && isUnsettled) || nowMs < known.doubtedUntilMs;
     boolean isAwaited =
         known.posts >= POSTS_TO_KNOW_A_WRITER
             && toMs - Math.max(fromMs, state.sealedUntilMs()) > slackMs;
@@ -272,17 +328,20 @@ final class Holes {
       state.doubts.add(
           new Doubts.Doubt(writer, fromMs, toMs, marginMs, slackMs, isGap, List.of()), nowMs);
     }
-    // A leap just after an outage of the source says nothing of the writer's habits.
-    if (isGap || !isHeld() || !known.rhythm.isSteady()) {
+    if (!known.rhythm.isSteady()) {
       known.rhythm = known.rhythm.withoutItsRun();
+    } else if (isGap) {
+      known.rhythm = known.rhythm.withoutItsSteps();
     }
     if (isALoss) {
+      known.unsettledUntilMs = toMs + Rhythm.STEADY_AFTER_MS;
       doubt(known, state.writersTimeMs(nowMs), nowMs);
     } else if (isGap && fromMs < known.endOfBacklogMs - slackMs) {
       // Were a later leap to renew it, a writer that has slowed down would be doubted for ever.
       doubt(known, known.endOfBacklogMs, nowMs);
     }
-    return isGap || isHeld() ? 0 : lengthMs;
+    // A leap just after an outage of the source says nothing of the writer's habits.
+    return isGap || isHeld() ? 0 : Math.max(0, lengthMs - waitedMs);
   }
 
   /** What has ended without a silent writer that the source knows is a gap already. */

@@ -22,7 +22,7 @@ record Rhythm(long reachedMs, long pauseMs, long runFromMs, long stepsOfRun) {
   private static final long MOST_DELAY_MS = 5000;
 
   private static final long LEAST_SLACK_MS = 1000;
-  private static final int PAUSES_OF_SLACK = 3;
+  static final int PAUSES_OF_SLACK = 3;
   private static final int PAUSES_OF_A_GAP = 10;
 
   /** The longest pause is forgotten by one part in so many with each step. */
@@ -56,6 +56,11 @@ record Rhythm(long reachedMs, long pauseMs, long runFromMs, long stepsOfRun) {
 
   Rhythm withoutItsRun() {
     return new Rhythm(reachedMs, pauseMs, 0, 0);
+  }
+
+  /** It is steady again after as many steps as at first, however quickly they come. */
+  Rhythm withoutItsSteps() {
+    return new Rhythm(reachedMs, pauseMs, runFromMs, 1);
   }
 
   Rhythm afterAStepTo(long timeMs, boolean isLive) {

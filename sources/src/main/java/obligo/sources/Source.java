@@ -131,6 +131,7 @@ public record Source(
    * @param lostUntilMs epochs that begin before this time, and are still open, end as gaps
    * @param forgetAfterMs a writer of "any" that is silent for longer is given up. {@code
    *     Long.MAX_VALUE} if none is
+   * @param maxPauseMs a writer that is silent for no longer has dropped nothing
    */
   public record Timing(
       List<String> writers,
@@ -140,7 +141,8 @@ public record Source(
       long repeatsWithinMs,
       long maxAheadMs,
       long lostUntilMs,
-      long forgetAfterMs) {
+      long forgetAfterMs,
+      long maxPauseMs) {
     /** How far beyond its lateness a failover, the hold after it and the backlog may set a node. */
     public long recoveryMs() {
       return 2 * retryMs + 10_000;

@@ -47,6 +47,7 @@ public record SourceChange(String node, List<String> members, boolean gap) {
           "max_ahead",
           "max_lateness",
           "max_outage",
+          "max_pause",
           "registry",
           "repeats_within",
           "retry",

@@ -36,9 +36,10 @@ record SourceJson(Json source, RuleSet rules) {
           "states",
           "bad",
           "lost_until");
-  private static final List<String> OF_HTTP = List.of("writers", "exact", "retry", "forget_after");
+  private static final List<String> OF_HTTP =
+      List.of("writers", "exact", "retry", "forget_after", "max_pause");
   private static final List<String> OF_GUESSES =
-      List.of("lateness", "max_lateness", "retry", "repeats_within", "id");
+      List.of("lateness", "max_lateness", "retry", "repeats_within", "id", "max_pause");
   private static final List<String> OF_KAFKA =
       List.of("topic", "properties", "idle", "ticks", "max_outage");
   private static final int MOST_WRITERS = 1000;
@@ -166,7 +167,7 @@ record SourceJson(Json source, RuleSet rules) {
     } else if (isByRecord) {
       refuse("unit", "means nothing when the time is \"record\"");
     } else if (isByArrival) {
-      List.of("unit", "max_lateness", "max_ahead")
+      List.of("unit", "max_lateness", "max_ahead", "max_pause")
           .forEach(name -> refuse(name, "means nothing when the time is \"arrival\""));
     }
     if (isByArrival || isByRecord || source.find("unit").isPresent()) {
@@ -252,7 +253,8 @@ record SourceJson(Json source, RuleSet rules) {
         repeatsWithin + (isKafka() ? TopicSource.MOST_LEAD_MS : 0),
         duration("max_ahead", MINUTE_MS),
         source.find("lost_until").map(SourceJson::timeMs).orElse(0L),
-        forgetAfterMs(shape, retry));
+        forgetAfterMs(shape, retry),
+        duration("max_pause", SteadyWriters.LONGEST_PAUSE_MS));
   }
 
   private long forgetAfterMs(Source.Shape shape, long retryMs) {

@@ -92,7 +92,11 @@ class CoverageTest {
     node.failOverFor(1_000);
     node.runUntil(145_000);
     assertThat(node.status().stalled()).isTrue();
-    assertThat(node.post("w", sale(-1, 84_000) + sale(-2, 145_000)).late()).isZero();
+    var backlog = new StringBuilder();
+    for (int second = 84; second <= 145; second++) {
+      backlog.append(sale(-second, second * 1_000L));
+    }
+    assertThat(node.post("w", backlog.toString()).late()).isZero();
     node.runUntil(146_000);
     assertThat(node.gaps()).hasSize(250).startsWith(58_000L).endsWith(82_900L);
     assertThat(node.sealedUntilMs()).isEqualTo(143_000);

@@ -400,7 +400,9 @@ class DoubtsTest {
     TestNode node = steady("'lateness': '10s', 'writers': ['a']");
     node.runUntil(38_000);
     tickUntil(node, 48_000);
-    assertThat(node.post("a", sale(1, 31_000)).late()).isZero();
+    for (int second = 31; second <= 38; second++) {
+      assertThat(node.post("a", sale(second, second * 1_000L)).late()).isZero();
+    }
     tickUntil(node, 70_000);
     assertThat(node.gaps()).isEmpty();
   }

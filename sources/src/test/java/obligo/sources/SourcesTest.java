@@ -28,7 +28,15 @@ class SourcesTest {
     assertThat(source.timing())
         .isEqualTo(
             new Source.Timing(
-                List.of("a", "b"), 30_000, 120_000, 10_000, 80_000, 60_000, 0, Long.MAX_VALUE));
+                List.of("a", "b"),
+                30_000,
+                120_000,
+                10_000,
+                80_000,
+                60_000,
+                0,
+                Long.MAX_VALUE,
+                2_000));
   }
 
   @ParameterizedTest

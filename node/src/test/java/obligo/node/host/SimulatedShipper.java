@@ -56,11 +56,12 @@ final class SimulatedShipper extends SimulatedWriter {
     time.after(time.between(200, 1000), this::flush);
   }
 
-  /** Only a long hole in the times of a steady writer shows this, and {@code until} makes none. */
+  /** Only a hole in the times of a steady writer shows this, and {@code until} makes none. */
   void dropAllFor(long ms, boolean wasSteady) {
     dropsUntilMs = Math.max(dropsUntilMs, time.nowMs() + ms);
-    long longHoleMs =
-        Math.max(10_000, 11 * (habits.periodMs + disorderMs)) + habits.periodMs + disorderMs;
+    long pauseMs = habits.periodMs * 11 / 10 + disorderMs;
+    long spreadMs = disorderMs == 0 ? habits.periodMs / 5 : pauseMs;
+    long longHoleMs = Math.max(2000, 3 * (pauseMs + spreadMs)) + habits.periodMs + disorderMs;
     dropsUnnoticed = !wasSteady || habits.isSeldom || !habits.ticks || ms < longHoleMs;
   }
 

@@ -52,6 +52,7 @@ final class SourceSimulation {
 
   /** Ways in which a writer loses posts for good, or is locked out, and a process sees it. */
   enum Loss {
+    A_HOLE_OF_A_FEW_SECONDS,
     A_HOLE_ACROSS_A_FAILOVER,
     A_HOLE_IN_A_LONG_OUTAGE,
     POSTS_THAT_GOT_503,
@@ -348,10 +349,14 @@ final class SourceSimulation {
 
   private void suffer(Loss chosen) {
     var writer = (SimulatedShipper) writers.getFirst();
-    long ms = time.between(15_000, 90_000);
+    long ms =
+        chosen == Loss.A_HOLE_OF_A_FEW_SECONDS
+            ? time.between(2000, 9000)
+            : time.between(15_000, 90_000);
     time.tell("%s (at process %d) for %d ms".formatted(chosen, writer.process(), ms));
     allIsWellMs = time.nowMs() + ms;
     switch (chosen) {
+      case A_HOLE_OF_A_FEW_SECONDS -> writer.dropAllFor(ms, /* wasSteady= */ true);
       case A_HOLE_ACROSS_A_FAILOVER -> {
         writer.dropAllFor(ms, /* wasSteady= */ true);
         time.runFor(time.between(100, ms));
