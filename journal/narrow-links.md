@@ -28,7 +28,9 @@ The connection keeps order, and a pulse is answered on the thread that reads it.
 
 A sender cannot see how far its bytes have got. Its kernel's counters would say so on Linux, but a frozen process's kernel acknowledges megabytes. So a process that has been reading one frame for 200 ms pings its sender, and the only sign of life is that bytes arrive.
 
-**A mistake on the way.** At first every late call sent a pulse of its own each 0.6 s, and a follower went on asking after its leader with calls that were late in their turn. The three reproductions passed. But at 227 kbit/s, where an append takes 50 s, that came to 127 messages a second. Their acknowledgements took the link's spare quarter, calls failed for being too many, and the follower fell further behind. Now those who wait for a seat share pulses, which get rarer as they take longer, and a follower has one question open at a time.
+**A mistake on the way.** At first every late call sent a pulse of its own each 0.6 s, and a follower went on asking after its leader with calls that were late in their turn. The three reproductions passed. But at 227 kbit/s, where an append takes 50 s, that came to 127 messages a second. Their acknowledgements took the link's spare quarter, calls failed for being too many, and the follower fell further behind. Now those who wait for a seat share pulses, which get rarer as they take longer, and a follower has one question open at a time. After an absence of 200 s, on a link with 34% to spare, that follower was then level in 570 s, with one snapshot.
+
+**A second one.** With every process limited to 1 Mbit/s, a large request still brought an election in at least two runs of three. The bottleneck's queue dropped packets, TCP's timeout had grown to 0.9 s, and no byte was delivered meanwhile. So a link's silence now begins only after four times its queueing delay, as the kernel has measured it, less 200 ms. That is nothing on a path with room, near or far, and at most the 4 s after which a connection is given up. Four runs of four then had no election. Only Linux gives these figures.
 
 A connection used to refuse frames once 2 MiB waited. One set's window could fill that, and then other sets' heartbeats and replies were dropped. The port of copies now takes 16 MiB. Each set still has at most one window waiting.
 

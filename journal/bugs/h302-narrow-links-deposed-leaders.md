@@ -8,6 +8,6 @@
 
 **Fix.** Time on the link no longer counts against the other side: see [the design](../narrow-links.md). The request is now saved in 11 s and the burst in 8 s, with no election. The follower was sent 2,834 KiB and gained 2,843.
 
-**Cost.** A leader that hangs while its link is full is replaced later, by up to twice the time that the link's queue takes. A connection between replicas may hold 16 MiB of unsent frames in place of 2. A frame that is over 200 ms on its way brings five pings a second. Other sets on that connection still wait behind a long message.
+**Cost.** A leader that hangs while its link is full is replaced later, by up to twice the time that the link's queue takes. One that is cut off just then is missed up to 4 s later. At 5 Mbit/s, a leader that was frozen in the midst of the large request was replaced after 2.3 s. A connection between replicas may hold 16 MiB of unsent frames in place of 2. A frame that is over 200 ms on its way brings five pings a second. Other sets on that connection still wait behind a long message.
 
-**Tests.** `NarrowLinkTest`, and `LinksTest.bothEndsHearBytesWhileALongRequestIsOnItsWay`.
+**Tests.** `NarrowLinkTest`, `FullPathTest`, and `LinksTest.bothEndsHearBytesWhileALongRequestIsOnItsWay`.

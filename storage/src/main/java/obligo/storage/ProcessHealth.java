@@ -44,7 +44,8 @@ public interface ProcessHealth {
 
   /**
    * How long ago any bytes came from another process, even a part of a message. One that is getting
-   * a long message sends some meanwhile, so this stays short while either direction is busy.
+   * a long message sends some meanwhile, so this stays short while either direction is busy. The
+   * stalls of a full link are not counted.
    */
   default long nanosSinceBytesFrom(String process) {
     return Long.MAX_VALUE;

@@ -20,6 +20,7 @@ final class Link {
   private static final long MIN_PAUSE_MS = 25;
   private static final long MAX_PAUSE_MS = 400;
   private static final long REVIEW_AFTER_MS = 1_000;
+  private static final Duration BETWEEN_LOOKS_AT_THE_PATH = Duration.ofMillis(200);
   private static final int MAX_WAITING_FRAMES = 256;
 
   private final Links links;
@@ -35,6 +36,8 @@ final class Link {
   private boolean hasBeenUp;
   private boolean wasAway;
   private volatile long readNanos = System.nanoTime() - Duration.ofDays(1).toNanos();
+  private volatile long stallNanos;
+  private long lookedNanos = System.nanoTime();
   private long turnedNanos = System.nanoTime() - CROSSING.toNanos();
 
   Link(Links links, String peer) {
@@ -71,14 +74,18 @@ final class Link {
     return current != null && current.isAcknowledged(lately);
   }
 
-  void noteRead() {
+  void noteRead(Connection via) {
     readNanos = System.nanoTime();
+    if (readNanos - lookedNanos > BETWEEN_LOOKS_AT_THE_PATH.toNanos()) {
+      lookedNanos = readNanos;
+      stallNanos = Math.min(via.stallOfAFullPath().toNanos(), Sockets.UNACKNOWLEDGED.toNanos());
+    }
     links.protocol().afterRead(peer);
   }
 
-  /** Any thread may ask. */
+  /** Less the time for which TCP may be recovering from a loss. Any thread may ask. */
   long nanosSinceRead() {
-    return System.nanoTime() - readNanos;
+    return Math.max(0, System.nanoTime() - readNanos - stallNanos);
   }
 
   void connect() {

@@ -17,6 +17,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
 
 /** The settings of sockets, and all that differs between Linux and other systems. */
 final class Sockets {
@@ -28,7 +29,7 @@ final class Sockets {
    * A connection is given up when data has gone unacknowledged for this long. That needs no
    * keep-alives, and after a partition a new connection is quicker than TCP's backed-off retries.
    */
-  private static final int UNACKNOWLEDGED_MS = 4000;
+  static final Duration UNACKNOWLEDGED = Duration.ofSeconds(4);
 
   private Sockets() {}
 
@@ -70,7 +71,9 @@ final class Sockets {
     // The meter must see a socket once more before it closes, so we close it and Netty does not.
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     if (LINUX) {
-      channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MS);
+      channel
+          .config()
+          .setOption(EpollChannelOption.TCP_USER_TIMEOUT, (int) UNACKNOWLEDGED.toMillis());
     }
   }
 }

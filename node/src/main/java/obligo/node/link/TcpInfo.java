@@ -6,6 +6,7 @@ import io.netty.channel.unix.RawUnixChannelOption;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 
 /** Linux's {@code struct tcp_info} for a connection. Netty's view ends before the counters. */
@@ -20,11 +21,18 @@ record TcpInfo(ByteBuffer struct) {
   private static final int UNACKNOWLEDGED_AT = 24;
   private static final int MS_SINCE_ACKNOWLEDGEMENT_AT = 56;
   private static final int ROUND_TRIP_MICROS_AT = 68;
+  private static final int DEVIATION_MICROS_AT = 72;
   private static final int SEGMENTS_OUT_AT = 136;
   private static final int UNSENT_BYTES_AT = 144;
+  private static final int LEAST_ROUND_TRIP_MICROS_AT = 148;
   private static final int BYTES_SENT_AT = 200;
   private static final int TIMESTAMPS_OPTION = 1;
   private static final int LEAST_SEGMENT_BYTES = 500;
+
+  /** Delayed acknowledgements alone add up to half of this to the longest round trip. */
+  private static final long USUAL_QUEUE_MICROS = 200_000;
+
+  private static final int QUEUES_IN_A_RECOVERY = 4;
 
   /** Empty on other systems, and once the connection has closed. */
   static Optional<TcpInfo> of(Channel channel) {
@@ -56,6 +64,20 @@ record TcpInfo(ByteBuffer struct) {
     boolean isAllSent = struct.getInt(UNSENT_BYTES_AT) == 0;
     return (isAllSent && struct.getInt(UNACKNOWLEDGED_AT) == 0)
         || Integer.toUnsignedLong(struct.getInt(MS_SINCE_ACKNOWLEDGEMENT_AT)) <= lately.toMillis();
+  }
+
+  /**
+   * For how long a full path may deliver nothing. Its queue drops packets, and each is missed and
+   * sent again through that queue, perhaps twice. Zero on a path with room, however long it is.
+   */
+  Duration stallOfAFullPath() {
+    long longest = micros(ROUND_TRIP_MICROS_AT) + 4 * micros(DEVIATION_MICROS_AT);
+    long queue = longest - micros(LEAST_ROUND_TRIP_MICROS_AT) - USUAL_QUEUE_MICROS;
+    return Duration.of(QUEUES_IN_A_RECOVERY * Math.max(0, queue), ChronoUnit.MICROS);
+  }
+
+  private long micros(int at) {
+    return Integer.toUnsignedLong(struct.getInt(at));
   }
 
   int segmentsOut() {
