@@ -459,15 +459,15 @@ class DroppedRecordsTest {
     assertGapFrom100sTo(0);
   }
 
-  /** They are written at 70 s, and halt their partition. Each post has room for ten messages. */
+  /** They are written at 80 s, and halt their partition. Each post has room for ten messages. */
   @ParameterizedTest(name = "{0} of them")
   @ValueSource(ints = {1, 25})
   void recordsFromTheFutureSealNothingThatWaitsBehindThem(int strays) {
     begin(TOPIC + ", 'ticks': true");
-    readUntil(70_000, 1000);
-    IntStream.range(0, strays).forEach(_ -> write(sale(log.size(), 170_000)));
+    readUntil(80_000, 1000);
+    IntStream.range(0, strays).forEach(_ -> write(sale(log.size(), 230_000)));
     List<String> sales = new ArrayList<>();
-    while (node.nowMs < 130_000) {
+    while (node.nowMs < 200_000) {
       node.runUntil(node.nowMs + 500);
       write(sale(log.size(), node.nowMs));
       sales.add(log.size() - 1 + "@" + node.nowMs);
@@ -475,7 +475,7 @@ class DroppedRecordsTest {
       var some = unread(0, from, log.subList(0, Math.min(log.size(), from + 10)));
       node.feed(answer(Trouble.NONE, List.of(some)));
     }
-    readUntil(140_000, 1000);
+    readUntil(210_000, 1000);
     assertThat(node.sealedEvents()).isEqualTo(sales);
     assertGapFrom100sTo(0);
   }
