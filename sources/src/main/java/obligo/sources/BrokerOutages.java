@@ -13,9 +13,9 @@ import java.util.stream.IntStream;
  * had its time, neither the end of a partition nor a newer record shows the outage to be complete.
  * Nor does it until all that was written by then has been read.
  *
- * <p>If the brokers are known to have failed, a producer's request may hang at one of them until it
- * times out, however soon another has taken over. Otherwise the same leaders answer again, and only
- * the pauses between attempts count, which double.
+ * <p>If a leader has changed, a producer's request may hang at the old one until it times out,
+ * however soon another has taken over. Otherwise the same leaders answer again, and only the pauses
+ * between attempts count, which double.
  */
 final class BrokerOutages {
   private static final long SHORTEST_MS = TopicPost.MOST_MS_BETWEEN_ANSWERS;
@@ -70,9 +70,9 @@ final class BrokerOutages {
   /**
    * The brokers have answered with no outage between, first by one time, and last after another.
    *
-   * @param haveFailed whether anything shows that they failed since they were last seen
+   * @param hasElected whether a leader may have changed since they were last seen
    */
-  void noteAnswers(long byMs, long afterMs, boolean haveFailed) {
+  void noteAnswers(long byMs, long afterMs, boolean hasElected) {
     long unseenMs = byMs - lastSeenMs;
     if (unseenMs <= SHORTEST_MS) {
       servedMs += Math.max(0, afterMs - lastSeenMs);
@@ -80,8 +80,8 @@ final class BrokerOutages {
       // A reader that is always slow must still come to the end of each wait.
       servedMs += SHORTEST_MS;
       long backoffMs = Math.min(unseenMs + Math.min(unseenMs, retryMs), LONGEST_WAIT_MS);
-      long endsMs = servedMs + (haveFailed ? LONGEST_WAIT_MS : backoffMs);
-      if (haveFailed || unseenMs >= RENEWS_EARLIER_ONES_MS) {
+      long endsMs = servedMs + (hasElected ? LONGEST_WAIT_MS : backoffMs);
+      if (hasElected || unseenMs >= RENEWS_EARLIER_ONES_MS) {
         awaited.replaceAll(it -> it.renewedUntil(endsMs));
       }
       awaited.add(new Outage(lastSeenMs, endsMs, servedMs + LONGEST_WAIT_MS));

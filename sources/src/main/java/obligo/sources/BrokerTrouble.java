@@ -35,6 +35,12 @@ final class BrokerTrouble {
   private long sumOfEpochs = UNKNOWN;
 
   /**
+   * When the last outage ended in which a leader changed, or 0. It is not saved, so a successor
+   * takes the last outage for such a one.
+   */
+  private long electedMs;
+
+  /**
    * Returns whether that is news for a successor.
    *
    * @param seenMs when the brokers were last seen to be open
@@ -86,6 +92,7 @@ final class BrokerTrouble {
    */
   void noteAbsence(TopicPost.Brokers brokers, Source source, long seenMs, long byMs) {
     boolean wasElected = sumOfEpochs != UNKNOWN && brokers.sumOfEpochs() != sumOfEpochs;
+    electedMs = wasElected ? byMs : electedMs;
     if (wasElected && !isAfter(seenMs)) {
       sinceMs = byMs - untilMs > source.timing().retryMs() ? 0 : sinceMs;
       untilMs = byMs;
@@ -99,8 +106,12 @@ final class BrokerTrouble {
 
   /** Whether a producer that has been idle since the last outage may know only the old leaders. */
   boolean mayBeNewsAt(long nowMs) {
-    return untilMs - sinceMs > TopicPost.MOST_MS_BETWEEN_ANSWERS
-        && nowMs - untilMs < PRODUCERS_HEAR_WITHIN_MS;
+    return nowMs - electedMs < PRODUCERS_HEAR_WITHIN_MS;
+  }
+
+  /** Whether an outage after that time may have changed a leader. */
+  boolean mayHaveElectedAfter(long timeMs) {
+    return electedMs > timeMs;
   }
 
   boolean isAGap(Source source) {
@@ -128,6 +139,7 @@ final class BrokerTrouble {
     it.sumOfEpochs = in.readVarint() - 1;
     it.lasts = in.readBool();
     it.mayHaveHitProducers = in.readBool();
+    it.electedMs = it.untilMs - it.sinceMs > TopicPost.MOST_MS_BETWEEN_ANSWERS ? it.untilMs : 0;
     return it;
   }
 }

@@ -93,7 +93,7 @@ final class TopicWatch {
       outages.noteAnswers(
           trouble.lasts() ? trouble.sinceMs() : byMs,
           seenMs,
-          trouble.isAfter(outages.lastSeenMs()));
+          trouble.mayHaveElectedAfter(outages.lastSeenMs()));
     }
     if (mayIdleProducersHang(post.brokers(), nowMs)) {
       outages.awaitHangingRequests();

@@ -459,6 +459,16 @@ class DroppedRecordsTest {
     assertGapFrom100sTo(0);
   }
 
+  @Test
+  void aFollowerThatDiesHoldsUpNoProducerAndCostsOnlyAShortWait() {
+    begin(CUT);
+    readUntil(100_000, 0);
+    failUntil(109_000, Trouble.SILENCE);
+    isABrokerAway = true;
+    readUntil(130_000, 0);
+    assertGapFrom100sTo(0);
+  }
+
   /** They are written at 80 s, and halt their partition. Each post has room for ten messages. */
   @ParameterizedTest(name = "{0} of them")
   @ValueSource(ints = {1, 25})
