@@ -22,16 +22,39 @@ final class PartitionHoles {
   private final LostTimes.Span overdue;
   private final List<LostTimes.Span> found = new ArrayList<>();
   private final Source.Kafka kafka;
+  private final long beginningMs;
+  private final long keptMs;
   private Rhythm rhythm;
+  private int leaderEpoch;
+  private long electedMs;
 
-  PartitionHoles(
-      Offsets offsets, int partition, Source.Kafka kafka, long latenessMs, LostTimes.Span overdue) {
-    this.kafka = kafka;
-    this.offsets = offsets;
+  /** See {@link #electedMs}. */
+  PartitionHoles(LiveSource live, int partition, LostTimes.Span overdue, long electedMs) {
+    Source source = live.context().source();
+    kafka = source.requireKafka();
+    offsets = live.offsets();
     this.overdue = overdue;
+    this.electedMs = electedMs;
     rhythm = offsets.of(partition).rhythm();
+    leaderEpoch = offsets.of(partition).leaderEpoch();
     safeMs = kafka.surelyKeptMs() > 0 ? kafka.surelyKeptMs() : Rhythm.STEADY_AFTER_MS;
-    this.latenessMs = latenessMs;
+    keptMs = kafka.maxOutageMs() + source.timing().retryMs();
+    latenessMs = live.latenessMs();
+    beginningMs = source.times().startMs(live.context().firstEpoch());
+  }
+
+  /** What follows was written under that leadership. */
+  void noteLeader(int epoch) {
+    electedMs = epoch == leaderEpoch ? electedMs : Long.MAX_VALUE;
+    leaderEpoch = epoch;
+  }
+
+  /**
+   * The first time that the partition reached under its last new leader, or 0. It is the greatest
+   * of all while none has been reached.
+   */
+  long electedMs() {
+    return electedMs;
   }
 
   /** A timestamp may be far older than its record, and then says nothing of when that was sent. */
@@ -42,9 +65,11 @@ final class PartitionHoles {
       boolean isExtraordinary = isLong(pauseMs);
       boolean wasSteady = rhythm.isSteady();
       boolean isLoss = rhythm.reachedMs() > 0 && leapsTo(timeMs);
-      if (!isLoss && !wasSteady) {
+      // Producers drop either the oldest of what they kept for the new leader, or the newest.
+      if (!isLoss && !wasSteady && rhythm.reachedMs() - keptMs < electedMs) {
         doubtOverdueRecordsBefore(timeMs);
       }
+      electedMs = Math.min(electedMs, timeMs);
       boolean isOrdinary = rhythm.reachedMs() > 0 && !isLoss && !isExtraordinary;
       long writtenMs = Rhythm.isLive(timestampMs, timeMs, latenessMs) ? timestampMs : nowMs;
       rhythm =
@@ -92,9 +117,13 @@ final class PartitionHoles {
     return mustTick() ? holeMs > safeMs : rhythm.suggestsALoss(holeMs, safeMs);
   }
 
-  /** Then it need not have been steady. History has no ticks. */
+  /**
+   * Then it need not have been steady, nor on time. What lies before the cluster does not count.
+   */
   private boolean mustTick() {
-    return kafka.ticks() == Source.Ticks.WRITTEN && !kafka.cutsIdle() && rhythm.stepsOfRun() > 0;
+    return kafka.ticks() == Source.Ticks.WRITTEN
+        && !kafka.cutsIdle()
+        && rhythm.reachedMs() >= beginningMs;
   }
 
   private boolean isExcused() {

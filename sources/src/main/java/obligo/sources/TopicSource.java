@@ -64,6 +64,9 @@ public final class TopicSource {
   /** Those that are gaps and are not sealed. An idle partition shows its own with each post. */
   private final Set<LostTimes.Span> openHoles = new HashSet<>();
 
+  /** By partition. See {@link PartitionHoles#electedMs}. */
+  private final Map<Integer, Long> electedMs = new TreeMap<>();
+
   private final ReadTimes readTimes = new ReadTimes();
 
   private String problem = "";
@@ -103,7 +106,7 @@ public final class TopicSource {
     }
     heardMs = nowMs;
     lastLossMs = nowMs;
-    watch = new TopicWatch(live, record -> forThisNode(record).matters(), log, nowMs);
+    watch = new TopicWatch(live, record -> forThisNode(record, 0).matters(), log, nowMs);
   }
 
   /** For a topic that is read again, because its offsets were lost with the journal. */
@@ -420,12 +423,17 @@ public final class TopicSource {
         && sealableMs - live.sealedUntilMs() > MOST_LEAD_MS;
   }
 
-  /** A record of another node, or from before the cluster, shows only how far its partition is. */
-  private SourceRecord forThisNode(SourceRecord record) {
+  /**
+   * A record of another node, or from before the cluster, shows only how far its partition is. But
+   * once that has reached beyond the cluster's beginning by the lateness, an old record is late.
+   */
+  private SourceRecord forThisNode(SourceRecord record, long reachedMs) {
+    long beginningMs = context.source().times().startMs(context.firstEpoch());
     boolean isAnothers = record.node() != SourceRecord.NO_NODE && record.node() != node;
     boolean isOlder =
         !record.isBadAndUntimed()
-            && record.timeMs() < context.source().times().startMs(context.firstEpoch());
+            && record.timeMs() < beginningMs
+            && reachedMs <= beginningMs + context.source().timing().latenessMs();
     return isAnothers || isOlder ? SourceRecord.nothingAt(record.timeNs()) : record;
   }
 
@@ -481,12 +489,13 @@ public final class TopicSource {
       for (int i = taken; i < credible.known(); i++) {
         TopicPost.Message message = part.messages().get(i);
         int first = records.size();
-        if (unsavedMs > 0 && forThisNode(read.records().get(i)).isBadAndUntimed()) {
+        if (unsavedMs > 0 && forThisNode(read.records().get(i), 0).isBadAndUntimed()) {
           // It counts as a lost message, and a loss comes before all the times of its entry.
           return i;
         }
         for (SourceRecord given : read.given().get(i)) {
-          SourceRecord record = forThisNode(given);
+          SourceRecord record =
+              forThisNode(given, Math.max(unsavedMs, greatestMs(part.partition())));
           var sorted = second.sort(record, message, part.partition(), unsavedMs);
           boolean isAhead =
               credible.of(i) > horizonMs
@@ -547,6 +556,7 @@ public final class TopicSource {
               nowMs,
               () -> {
                 offsets.set(part.partition(), mark);
+                electedMs.put(part.partition(), holes.electedMs());
                 holes.found().forEach(this::addGapOfAHole);
                 frontiers.wrote(writer, credible.greatest(taken, end + 1));
                 frontiers.isAlive(writer, idleAtMs);
@@ -573,16 +583,14 @@ public final class TopicSource {
 
     /** The record at that index is not taken yet, but shows how far its partition has come. */
     private PartitionHoles holesUpTo(int index, long idleAtMs, long nowMs) {
+      int number = part.partition();
       var holes =
-          new PartitionHoles(
-              offsets,
-              part.partition(),
-              context.source().requireKafka(),
-              live.latenessMs(),
-              watch.overdue());
+          new PartitionHoles(live, number, watch.overdue(), electedMs.getOrDefault(number, 0L));
       for (int i = taken; i <= index && i < credible.known(); i++) {
+        holes.noteLeader(part.messages().get(i).leaderEpoch());
         holes.wrote(credible.of(i), part.messages().get(i).timestampMs(), nowMs);
       }
+      holes.noteLeader(read.leaderEpochAfter(index));
       holes.wasIdleAt(idleAtMs);
       return holes;
     }

@@ -237,6 +237,42 @@ class DroppedRecordsTest {
   }
 
   @Test
+  void butNotOneThatIsFarFromTheElection() {
+    begin(TOPIC + ", 'ticks': false");
+    readUntil(100_000, 20_000);
+    node.restartAll(1_000_000, 0);
+    for (long timeMs = 120_000; timeMs <= node.nowMs; timeMs += 20_000) {
+      epochs = timeMs < 500_000 ? 0 : 1;
+      writeTicks(timeMs, timeMs);
+    }
+    readUntil(1_301_000, 20_000);
+    assertThat(node.gaps()).contains(490_000L).allMatch(it -> it >= 478_000 && it <= 563_000);
+  }
+
+  @Test
+  void aHoleInTicksIsAGapThoughTheRecordsBeforeItCameLate() {
+    begin(TOPIC + ", 'ticks': true");
+    readUntil(95_000, 1000);
+    readUntil(125_000, 0);
+    for (long timeMs = 96_000; timeMs <= 100_000; timeMs += 1000) {
+      log.add(new Message(log.size(), 0, node.clock(), false, tick(0, timeMs).value()));
+    }
+    readUntil(200_000, 1000);
+    assertGapFrom100sTo(125_000);
+  }
+
+  @Test
+  void aRecordFromBeforeTheClusterIsLateOnceItsPartitionHasGoneOn() {
+    begin(TOPIC);
+    write(sale(1, -18_000_000));
+    readUntil(100_000, 1000);
+    assertThat(node.status().records().late()).isZero();
+    write(sale(2, -17_900_000));
+    readUntil(110_000, 1000);
+    assertThat(node.status().records().late()).isOne();
+  }
+
+  @Test
   void aStraysIdIsKnownUntilItsEpochIsSealed() {
     begin(TOPIC);
     node.runUntil(400_000);
@@ -654,7 +690,8 @@ class DroppedRecordsTest {
 
   private void writeTicks(long fromMs, long untilMs) {
     for (long timeMs = fromMs; timeMs <= untilMs; timeMs += 1000) {
-      log.add(tick(log.size(), timeMs));
+      Message it = tick(log.size(), timeMs);
+      log.add(new Message(it.offset(), (int) epochs, it.timestampMs(), false, it.value()));
     }
   }
 
@@ -683,7 +720,15 @@ class DroppedRecordsTest {
       }
       int from = (int) node.topic().position(node.clock()).partitions().getFirst().offset();
       List<Message> unread = log.subList(from, log.size());
-      var part = new Part(0, from, log.size(), 0, false, cuts ? node.clock() : 0, unread);
+      var part =
+          new Part(
+              0,
+              from,
+              log.size(),
+              log.isEmpty() ? 0 : log.getLast().leaderEpoch(),
+              false,
+              cuts ? node.clock() : 0,
+              unread);
       node.feed(answer(trouble, List.of(part)));
     }
   }
