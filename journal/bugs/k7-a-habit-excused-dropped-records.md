@@ -14,6 +14,8 @@
 | nothing | it is over `max_outage` in a steady partition, each time. The log names `"ticks": false`. With `"cut"`, a partition that wakes up just then still excuses it |
 | `"ticks": false` | the brokers were away for over `max_outage` meanwhile |
 
+**A mistake on the way.** At first a hole in ticks did not count after a record that had reached Kafka late, which passed for history. Another model showed that a shipper with a bounded queue drops records in just that way. `DroppedRecordsTest.aHoleInTicksIsAGapThoughTheRecordsBeforeItCameLate` has it. So history without ticks needs `"ticks": false`.
+
 **What no design can mend.** Without ticks, a producer that drops records in a short outage leaves the same bytes as one that had nothing to say. To call every such outage a gap would make each restart of a broker cost verdicts, with producers that lose nothing. So `max_outage` stays an assumption there, and the manual tells how to set it.
 
 **Tests.** `DroppedRecordsTest.onlyTheUsersWordExcusesPausesThatRecur` and the three that follow `nothingExcusesAHoleInWhichTheBrokersMayHaveFailed`. Three tests of habits are deleted with the mechanism. The tests of producers without keys now expect no gap only with `"ticks": false`.

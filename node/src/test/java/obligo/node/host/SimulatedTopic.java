@@ -164,6 +164,9 @@ final class SimulatedTopic {
     private final Deque<Kept> kept = new ArrayDeque<>();
     long hangsUntilMs;
 
+    /** Until then another host shares its partition, so its own delays count as lateness. */
+    private long sharesUntilMs;
+
     Producer(int partition) {
       super(SimulatedTopic.this.time, SimulatedTopic.this.cluster, partition);
       long periodMs = time.oneOf(200L, 500L);
@@ -174,11 +177,14 @@ final class SimulatedTopic {
     private void flush() {
       long disorderMs = cluster.source.timing().latenessMs() / 3;
       kept.add(new Kept(sell(Math.max(200, time.nowMs() - disorderMs), 0), time.nowMs()));
+      if (time.nowMs() < sharesUntilMs && (cutMs() > 0 || isPaused())) {
+        kept.forEach(it -> it.sales.forEach(sale -> sale.mayGoUnnoticed = true));
+      }
       while (time.nowMs() - kept.element().sinceMs > PATIENCE_MS) {
         // The node sees a long outage of the brokers, or else only a long hole.
         boolean isInAnOutage = time.nowMs() < brokersAreBackMs;
         List<Sale> dropped = kept.remove().sales;
-        dropped.forEach(sale -> sale.mayGoUnnoticed = outageMs() < PATIENCE_MS + LONG_MS);
+        dropped.forEach(sale -> sale.mayGoUnnoticed |= outageMs() < PATIENCE_MS + LONG_MS);
         if (isInAnOutage) {
           droppedInThisOutage.addAll(dropped);
         }
@@ -196,6 +202,7 @@ final class SimulatedTopic {
     private void writeAhead(long aheadMs) {
       var sale = new Sale(rank * NUMBERS + sales.size(), time.nowMs() + aheadMs);
       sales.add(sale);
+      sharesUntilMs = Math.max(sharesUntilMs, sale.timeMs);
       sale.acknowledgedMs = time.nowMs();
       append(line("sale", sale.n, sale.timeMs).strip());
     }
