@@ -20,7 +20,8 @@ final class UsualPauses {
 
   /** One odd pause of a steady writer counts only in part, lest it hide the holes that follow. */
   void add(long pauseMs, boolean isSteady) {
-    double countedMs = isSteady && count > 0 ? Math.min(pauseMs, MOST_GROWTH * longestMs) : pauseMs;
+    double countedMs =
+        isSteady && count > 0 ? Math.min((double) pauseMs, MOST_GROWTH * longestMs) : pauseMs;
     longestMs = Math.max(countedMs, longestMs - longestMs / MEMORY);
     shortestMs = Math.min(shortestMs, countedMs);
     count = Math.min(count + 1, POSTS_PER_SPREAD);
