@@ -385,36 +385,50 @@ class WallClockWriter:
             return writes
 
     def _send(self, writes: list) -> None:
-        """A refused post is halved until the write at fault is alone, so that the others are saved."""
+        parts = [writes]
+        while parts:
+            parts += reversed(self._send_or_divide(parts.pop()))
+
+    def _send_or_divide(self, writes: list) -> list:
+        """Returns the parts to send instead. A refused post is halved until the write at fault is alone."""
         lost_until = self._lost_until
         if lost_until is not None and self._is_in_a_gap():
             # A post's gap lasts to its `until`, and would undo a restatement before that.
-            ending = sum(write.at <= lost_until for write in writes) + 1
+            ending = 1 + next((index for index, write in enumerate(writes) if write.at > lost_until), len(writes))
             if ending < len(writes):
-                self._send(writes[:ending])
-                self._send(writes[ending:])
-                return
-        body = b"".join(write.body for write in writes)
+                return [writes[:ending], writes[ending:]]
         try:
-            self._save(body, writes[-1].at, writes[-1].is_last, "refuse" if body else None)
+            self._save_writes(writes)
         except Refused as refusal:
             is_in_turn = refusal.status == 409 and refusal.problem.get("next") == self._writer._next and not refusal.problem.get("ended")
-            if not body or not (refusal.status in (400, 413) or is_in_turn):
+            if not any(write.body for write in writes) or not (refusal.status in (400, 413) or is_in_turn):
                 raise
             if len(writes) > 1:
-                self._send(writes[: len(writes) // 2])
-                self._send(writes[len(writes) // 2 :])
-            else:
-                _LOG.warning("writer %s leaves a gap for records that were refused: %s", self._writer._name, refusal)
-                try:
-                    # A source with "bad": "gap" saves the good ones among them, and leaves the gap itself.
-                    self._save(body, writes[0].at)
-                except Refused:
-                    self._lose(writes[0].at)
-                writes[0].saved.set_exception(refusal)
-            return
+                return [writes[: len(writes) // 2], writes[len(writes) // 2 :]]
+            _LOG.warning("writer %s leaves a gap for records that were refused: %s", self._writer._name, refusal)
+            self._lose(writes[0].at)
+            writes[0].saved.set_exception(refusal)
+        return []
+
+    def _save_writes(self, writes: list) -> None:
+        """A source with "bad": "gap" is first asked to refuse, since only a refusal names the bad lines."""
+        body, last = b"".join(write.body for write in writes), writes[-1]
+        bad_lines: set = set()
+        try:
+            self._save(body, last.at, last.is_last, "refuse" if body else None)
+        except Refused as refusal:
+            if not (bad_lines := set(refusal.problem.get("bad_lines", ()))):
+                raise
+            self._save(body, last.at, last.is_last)
+            _LOG.warning("%d records of writer %s are bad, and leave gaps. The first is %s", len(bad_lines), self._writer._name, refusal.detail)
+            failure = Refused(refusal.status, f"a record is bad; the first bad one of its post is {refusal.detail}")
+        line = 1
         for write in writes:
-            write.saved.set_result(None)
+            lines = range(line, line := line + write.body.count(b"\n"))
+            if bad_lines.isdisjoint(lines):
+                write.saved.set_result(None)
+            else:
+                write.saved.set_exception(failure)
 
     def _is_in_a_gap(self) -> bool:
         return self._lost_until is not None and (self._writer.until or _UNIX_EPOCH) <= self._lost_until

@@ -6,10 +6,12 @@
 
 **Cause.** The node answers 200 and counts the bad records, and the writer did not read that.
 
-**Fix.** The writer posts with `bad=refuse`, and so finds the write at fault as it does at other sources. It sends that one again without the word, so that the source counts it and saves its good records. Its future fails.
+**Fix.** The writer posts with `bad=refuse`, and a refusal then names all the bad lines. It sends the post again without the word, so that the source counts them and saves the rest, and fails the futures of those lines.
+
+At first it halved the post until the write at fault was alone. A model showed that 10,000 bad records then stalled the writer for minutes. That halving, which other sources still need, also recursed once for each bad write in a row, and now is a loop.
 
 To read the count would not do: it does not say which records were bad, and the answer to a repeat does not have it.
 
-**Cost.** A word in the API, and a few refused posts for each bad record.
+**Cost.** A word in the API, and a second request for a post with bad records.
 
-**Test.** `PythonWritersTest.aBadRecordsFutureFailsThoughItsSourceTakesThePost`.
+**Tests.** `PythonWritersTest.aBadRecordsFutureFailsThoughItsSourceTakesThePost` and `thousandsOfRefusedWritesInARowStopNoWriter`.

@@ -844,6 +844,7 @@ components:
         next: {type: integer, format: int64, description: The number of an exact writer's next post.}
         until: {type: [string, "null"], format: date-time}
         ended: {type: boolean}
+        bad_lines: {type: array, items: {type: integer}, description: "With bad=refuse, the lines for which the source would have left gaps."}
 
     Names: {type: array, items: {type: string}}
 

@@ -236,6 +236,26 @@ class PythonWritersTest {
   }
 
   @Test
+  void thousandsOfRefusedWritesInARowStopNoWriter() throws IOException {
+    String program =
+        """
+        with obligo.WallClockWriter(client, "a", "w", heartbeat=100) as writer:
+            open_ = client._open
+            def refusing(turn, path, query, body, timeout):
+                if b"bad" in body:
+                    raise obligo.Refused(400, "")
+                return open_(turn, path, query, body, timeout)
+            client._open = refusing
+            with writer._changed:  # so that they are a backlog
+                for _ in range(3000):
+                    writer.write({"bad": 1})
+                good = writer.write({})
+        print(good.exception())
+        """;
+    assertThat(PythonClientTest.outputOf(NODE + program)).endsWith("None");
+  }
+
+  @Test
   void aWriterCanCloseForGood() throws IOException {
     String program =
         """
@@ -285,15 +305,18 @@ class PythonWritersTest {
         logging.disable()
         with obligo.WallClockWriter(obligo.Client(sys.argv[1:], input()), "a", "w") as writer:
             with writer._changed:  # so that they go in one post
-                saved = [writer.write({"type": "ask", "id": n}) for n in (1, "x", 3)]
-        print([it.exception() and it.exception().status for it in saved])
+                saved = [writer.write(*({"type": "ask", "id": n} for n in ids)) for ids in ([1, 2], [3, "x"], [], [4])]
+                burst = [writer.write({"type": "ask", "id": "x"}) for _ in range(500)]
+        print([it.exception() and it.exception().status for it in saved], all(it.exception() for it in burst))
+        print("posts", "few" if writer._writer._next < 250 else "many")
         """;
     String source =
         "{'from': 'http', 'at': 'a', 'time': '/ts', 'writers': ['w'], 'exact': true, 'bad': 'gap'}";
     try (LocalServers cluster = LocalServers.withSources(folder, source).startAll()) {
       Process python = start(program, cluster);
       try {
-        assertThat(python.inputReader(UTF_8).lines()).containsExactly("[None, 400, None]");
+        assertThat(python.inputReader(UTF_8).lines())
+            .containsExactly("[None, 400, None, None] True", "posts few");
       } finally {
         python.destroyForcibly();
       }

@@ -2,7 +2,9 @@ package obligo.node.http;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import obligo.formats.Json;
 import obligo.sources.LiveSource;
 import obligo.sources.Source;
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param sender the name that it gives, or else its address
  */
 record PostQuery(Source source, Map<String, String> query, String sender) {
+  private static final Pattern LINE_OF_A_FLAW = Pattern.compile("^line (\\d+)");
+
   static PostQuery of(Request request, Source source) {
     Map<String, String> query = request.parameters();
     if (query.containsKey("seq") && !source.isExact()) {
@@ -39,11 +43,7 @@ record PostQuery(Source source, Map<String, String> query, String sender) {
   LiveSource.Post post(
       List<SourceRecord> records, SourceRecord.@Nullable Id key, long arrivedMs, long nowMs) {
     if (query.containsKey("bad")) {
-      for (SourceRecord record : records) {
-        if (record.flaw() != null) {
-          throw Problem.badRequest(record.flaw());
-        }
-      }
+      refuseAnyBad(records);
     }
     boolean declaresGap = query.containsKey("gap");
     boolean isASkip = declaresGap && records.isEmpty() && !(source.isExact() && query.size() > 1);
@@ -58,6 +58,19 @@ record PostQuery(Source source, Map<String, String> query, String sender) {
         query.containsKey("last"),
         isASkip ? null : key,
         source.isExact() && !isASkip ? new LiveSource.Numbered(seq(), untilNs) : null);
+  }
+
+  /** Names every bad line at once, so that a burst of them costs its writer one request. */
+  private static void refuseAnyBad(List<SourceRecord> records) {
+    List<String> flaws = records.stream().map(SourceRecord::flaw).filter(Objects::nonNull).toList();
+    if (!flaws.isEmpty()) {
+      throw Problem.badLines(
+          flaws.getFirst(),
+          flaws.stream()
+              .flatMap(flaw -> LINE_OF_A_FLAW.matcher(flaw).results())
+              .mapToInt(line -> Integer.parseInt(line.group(1)))
+              .toArray());
+    }
   }
 
   private String writer() {

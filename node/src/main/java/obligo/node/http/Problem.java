@@ -44,6 +44,15 @@ final class Problem extends RuntimeException {
     return new Problem(400, "Bad Request", detail, Map.of(), null);
   }
 
+  static Problem badLines(String detail, int[] lines) {
+    return new Problem(
+        400,
+        "Bad Request",
+        detail,
+        Map.of(),
+        out -> out.writeName("bad_lines").writeArray(lines, 0, lines.length));
+  }
+
   static Problem unauthorized(String detail) {
     return new Problem(401, "Unauthorized", detail, Map.of("WWW-Authenticate", "Bearer"), null);
   }
