@@ -96,7 +96,12 @@ final class TokenWatch {
             .distinct()
             .filter(isRevoked::test)
             .collect(Collectors.toSet());
-    List<Use> lost = having(inUse, it -> revoked.contains(it.token));
+    // One that has a good token too may have gone over to that. If not, a refusal will show it.
+    Set<String> letIn =
+        having(inUse, it -> !revoked.contains(it.token)).stream()
+            .map(Use::writer)
+            .collect(Collectors.toSet());
+    List<Use> lost = having(inUse, it -> revoked.contains(it.token) && !letIn.contains(it.writer));
     lost.forEach(it -> change(it, Standing.LOST, stampMs));
     return lost.stream().map(Use::writer).distinct().toList();
   }

@@ -40,6 +40,16 @@ class TokenWatchTest {
   }
 
   @Test
+  void aWriterThatHasAGoodTokenTooIsLockedOutOnlyByARefusal() {
+    post("w", _ -> false, OLD, NEW, OLD, NEW, OLD);
+    assertThat(watch.newlyLockedOut(this::isOld, 5000)).isEmpty();
+    assertThat(watch.posted("w", NEW, this::isOld, 5000)).isFalse();
+    assertThat(watch.isLockedOut("w")).isFalse();
+    assertThat(watch.isLostBy(new RefusedToken("w", false, OLD), 6000)).isTrue();
+    assertThat(watch.isLockedOut("w")).isTrue();
+  }
+
+  @Test
   void aRefusalCountsOnlyForATokenThatItsWriterWasUsing() {
     post("w", _ -> false, OLD);
     assertThat(watch.isLostBy(new RefusedToken("w", false, NEW), 0)).isFalse();
