@@ -21,8 +21,16 @@ record CoveredEpochs(
 
   /** The first that the files of every writer cover from its start. */
   long firstWhole() {
-    long fromMs = filesOfEachWriter().mapToLong(CoveredEpochs::earliestMs).max().orElseThrow();
-    return Math.max(firstBegun(), offset.hasPast() ? times.epochAt(fromMs - 1) + 1 : 0);
+    return Math.max(firstBegun(), offset.hasPast() ? times.epochAt(allBeginMs() - 1) + 1 : 0);
+  }
+
+  /** A writer whose files begin in a later epoch may have changed states in those before this. */
+  long statesUnknownBefore() {
+    return offset.hasPast() && times.epochAt(allBeginMs()) > firstBegun() ? firstWhole() : 0;
+  }
+
+  private long allBeginMs() {
+    return filesOfEachWriter().mapToLong(CoveredEpochs::earliestMs).max().orElseThrow();
   }
 
   private static long earliestMs(List<RecordFile> files) {

@@ -42,6 +42,7 @@ final class SourceTrace implements AutoCloseable {
   private final EpochTimes times;
   private final long firstEpoch;
   private final long firstWhole;
+  private final long statesUnknownBefore;
   private final Map<Integer, Long> gapsFromByNode = new HashMap<>();
   private final long endEpoch;
 
@@ -59,6 +60,7 @@ final class SourceTrace implements AutoCloseable {
     this.source = source;
     this.times = source.times();
     this.firstWhole = covered.firstWhole();
+    this.statesUnknownBefore = covered.statesUnknownBefore();
     this.firstEpoch = covered.offset().firstEpoch();
     for (int node : source.nodes()) {
       gapsFromByNode.put(node, covered.endOf(node));
@@ -161,7 +163,10 @@ final class SourceTrace implements AutoCloseable {
     }
     long next = batcher.nextEpoch();
     Map.Entry<Long, Long> gap = gapsOfBadLines.floorEntry(next);
-    long gapsBefore = next >= gapsFrom ? endEpoch : gap == null ? 0 : gap.getValue();
+    long gapsBefore =
+        next >= gapsFrom
+            ? endEpoch
+            : Math.max(statesUnknownBefore, gap == null ? 0 : gap.getValue());
     long alikeBefore =
         next < gapsBefore
             ? gapsBefore

@@ -112,6 +112,21 @@ class TraceTest {
     assertThat(backtest()).containsExactly("0.0 " + verdict);
   }
 
+  @ParameterizedTest
+  @CsvSource({"50, broken", "2000, undecided"})
+  void statesAreUnknownAfterAWriterThatBeginsLater(long fromMs, String verdict) throws IOException {
+    write(
+        "rules.obl",
+        "event sale(n: int) event opened(n: int) event closed(n: int) state open(n) from opened to closed"
+            + " rule r on s: sale at till expect open(n == s.n) at bank");
+    write(
+        "sources.json", "{'sources': [{" + SOURCE + ", 'writers': ['a', 'b'], 'states': 'off'}]}");
+    write("trace/till.jsonl", ticks(0, 5000) + line("sale", 1, 3000));
+    write("trace/bank/a.jsonl", ticks(0, 5000));
+    write("trace/bank/b.jsonl", ticks(fromMs, 5000));
+    assertThat(backtest()).containsExactly("30.0 " + verdict);
+  }
+
   /** The bad line may be of any time between 20 s and 30 s, where the files a and b meet. */
   @ParameterizedTest
   @CsvSource({
