@@ -150,6 +150,11 @@ final class ArrivalWriters extends WriterPolicy {
       // The clock has been set back, so this epoch gets the events of a longer time.
       state.noteLoss(times.startMs(placed.throughEpoch() + 1));
     }
+    boolean isNameless = post.key() == null && state.source.shape().id() == null;
+    if (placed.counts().saved() > 0 && isNameless && nowMs < outages.untilMs()) {
+      // It may have been saved before the outage, which lost its answer.
+      state.forgotten.extendTo(nowMs + 1);
+    }
     if (placed.counts().saved() > 0 && outages.mayBeSendingAgain(post.writer(), nowMs)) {
       state.noteLoss(nowMs + 1);
     }

@@ -111,6 +111,21 @@ class CoverageTest {
     assertThat(node.post("w", sale(-2, 146_000)).late()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void byArrivalAPostWithNoKeyMayBeARepeatInAnOutage(boolean hasAKey) {
+    var node = new TestNode("'time': 'arrival'");
+    node.runUntil(20_000);
+    node.post("", sale(1, 0));
+    node.runUntil(20_500);
+    node.failOverFor(2_000);
+    var _ = hasAKey ? node.postWithKey("k", sale(1, 0)) : node.post("", sale(1, 0));
+    node.runUntil(60_000);
+    assertThat(node.batches.stream().flatMap(it -> it.marks().delays().stream()))
+        .singleElement()
+        .isEqualTo(new Batch.Delay(0, 20, !hasAKey));
+  }
+
   @Test
   void onlyALateEventFromBeforeARestoreMayBeARepeat() {
     var node = new TestNode("'lateness': '2s', 'writers': ['a']");
