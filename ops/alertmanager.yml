@@ -1,7 +1,7 @@
 # One notification for each broken rule, and one for all the nodes that an outage stalls.
-# Add your receivers, and route by your rules' own labels.
+# Put in your receivers' addresses, without which Alertmanager does not start, and route by your rules' own labels.
 route:
-  receiver: nobody
+  receiver: pager
   group_by: [alertname, rule]
   # Keep both well under a minute, which is the shortest that an alert of ./obligo alert lasts.
   # Alertmanager looks at a group only so often, and pages nobody for what ends between two looks.
@@ -13,6 +13,8 @@ route:
       repeat_interval: 30s
 
 receivers:
-  - name: nobody
+  - name: pager
+    webhook_configs: [{url: YOUR-PAGER}]
   # Give this the webhook of a service that pages when it has not been called for 90 seconds.
   - name: dead-mans-switch
+    webhook_configs: [{url: YOUR-DEAD-MANS-SWITCH}]

@@ -118,12 +118,26 @@ tests:
         eval_time: 150s
         exp_samples: [{labels: '{alertname="ObligoClockWrong"}', value: 1}]
 
-  - name: late events raise a ticket, and hold up no verdicts
+  - name: a node that saves none of its records raises an alert, unless it is quiet
+    interval: 1m
+    input_series:
+      - {series: 'obligo_source_records_total{node="misfit", outcome="passed_over"}', values: 0+60x30}
+      - {series: 'obligo_source_records_total{node="misfit", outcome="saved"}', values: 0x30}
+      - {series: 'obligo_source_records_total{node="renamed", outcome="passed_over"}', values: 0+60x30}
+      - {series: 'obligo_source_records_total{node="renamed", outcome="saved"}', values: 0+600x10 6000x19}
+      - {series: 'obligo_source_records_total{node="quiet", outcome="passed_over"}', values: 0+60x30}
+      - {series: 'obligo_source_records_total{node="quiet", outcome="saved"}', values: 0+1x10 10x19}
+    promql_expr_test:
+      - expr: count by (node) (ALERTS{alertstate="firing", alertname="ObligoRecordsPassedOver"})
+        eval_time: 25m
+        exp_samples: [{labels: '{node="misfit"}', value: 1}, {labels: '{node="renamed"}', value: 1}]
+
+  - name: late events page, and hold up no verdicts
     interval: 10s
     input_series:
       - {series: obligo_serving, values: 1x30}
       - {series: 'obligo_trouble{subject="a", cause="late_events"}', values: 1x30}
     promql_expr_test:
-      - expr: count by (alertname) (ALERTS{alertstate="firing", subject="a"})
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing", subject="a"})
         eval_time: 150s
-        exp_samples: [{labels: '{alertname="ObligoEventsLate"}', value: 1}]
+        exp_samples: [{labels: '{alertname="ObligoEventsLate", severity="page"}', value: 1}]

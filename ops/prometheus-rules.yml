@@ -75,10 +75,23 @@ groups:
 
       - alert: ObligoEventsLate
         expr: max by (subject) (obligo_trouble{cause=~"late_events"})
-        labels: {severity: ticket}
+        labels: {severity: page}
         annotations:
           runbook: docs/runbook.md#events-arrive-late
           summary: "Events reached {{ $labels.subject }} after their epochs were sealed, so verdicts have missed them. Raise its lateness in sources.json"
+
+      # A node that has never saved an event, or was busy until just now. A quiet one's ticks are passed over too.
+      - alert: ObligoRecordsPassedOver
+        expr: |
+          max by (node) (increase(obligo_source_records_total{outcome="passed_over"}[5m])) > 0
+            and (max by (node) (obligo_source_records_total{outcome="saved"}) == 0
+              or max by (node) (increase(obligo_source_records_total{outcome="saved"}[5m])) == 0
+                and max by (node) (increase(obligo_source_records_total{outcome="saved"}[1h])) > 1000)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          runbook: docs/runbook.md#records-are-passed-over
+          summary: "{{ $labels.node }} gets records, but none is an event of its rules. If their types have changed, verdicts are false or missing"
 
       - alert: ObligoClockWrong
         expr: max by (subject) (obligo_trouble{cause=~"wrong_clock"})

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import obligo.formats.Json;
@@ -12,7 +13,7 @@ import obligo.node.deployment.Machine;
 import obligo.node.deployment.PortPlan;
 import org.jspecify.annotations.Nullable;
 
-/** Alertmanager itself, with the configuration in ops/. */
+/** Alertmanager itself, with the configuration in ops/ but no receivers. */
 final class RealAlertmanager implements AutoCloseable {
   private final Path program = Installed.program("alertmanager", "prometheus-alertmanager");
   private final Path folder;
@@ -31,10 +32,14 @@ final class RealAlertmanager implements AutoCloseable {
   }
 
   void start() throws IOException {
+    String shipped = Files.readString(Path.of("../ops/alertmanager.yml"));
+    Path config =
+        Files.writeString(
+            folder.resolve("alertmanager.yml"), shipped.replaceAll(" +webhook_configs: .*", ""));
     process =
         new ProcessBuilder(
                 program.toString(),
-                "--config.file=../ops/alertmanager.yml",
+                "--config.file=" + config,
                 "--storage.path=" + folder.resolve("alertmanager"),
                 "--web.listen-address=" + address,
                 "--cluster.listen-address=",
