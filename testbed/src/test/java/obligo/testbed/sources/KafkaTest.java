@@ -281,6 +281,8 @@ class KafkaTest {
   @Order(10)
   void theOldClustersSinkLeavesTheTopicToItsSuccessor() throws Exception {
     cluster.close();
+    // As on machines that the restore could not reach.
+    Files.delete(cluster.folder().path().resolveSibling("data/secrets/tokens-successor"));
     startAgain("data");
     await(() -> operator.get("/v1/status").contains("has taken this one's topic over"));
   }
