@@ -415,11 +415,11 @@ class WallClockWriter:
         body, last = b"".join(write.body for write in writes), writes[-1]
         bad_lines: set = set()
         try:
-            self._save(body, last.at, last.is_last, "refuse" if body else None)
+            self._save(body, last.at, last.is_last)
         except Refused as refusal:
             if not (bad_lines := set(refusal.problem.get("bad_lines", ()))):
                 raise
-            self._save(body, last.at, last.is_last)
+            self._save(body, last.at, last.is_last, bad=None)
             _LOG.warning("%d records of writer %s are bad, and leave gaps. The first is %s", len(bad_lines), self._writer._name, refusal.detail)
             failure = Refused(refusal.status, f"a record is bad; the first bad one of its post is {refusal.detail}")
         line = 1
@@ -433,7 +433,7 @@ class WallClockWriter:
     def _is_in_a_gap(self) -> bool:
         return self._lost_until is not None and (self._writer.until or _UNIX_EPOCH) <= self._lost_until
 
-    def _save(self, body: bytes, until: datetime.datetime, last: bool = False, bad: Optional[str] = None) -> None:
+    def _save(self, body: bytes, until: datetime.datetime, last: bool = False, bad: Optional[str] = "refuse") -> None:
         writer = self._writer
         while True:
             try:

@@ -12,6 +12,8 @@ At first it halved the post until the write at fault was alone. A model showed t
 
 To read the count would not do: it does not say which records were bad, and the answer to a repeat does not have it.
 
-**Cost.** A word in the API, and a second request for a post with bad records.
+A model also ran the new writer against 0.3.0, which refuses that word, and saw good records reported as refused. The writer's first post now has the word too, so it fails as it starts.
+
+**Cost.** The cluster must be upgraded before the writer. A word in the API, and a second request for a post with bad records.
 
 **Tests.** `PythonWritersTest.aBadRecordsFutureFailsThoughItsSourceTakesThePost` and `thousandsOfRefusedWritesInARowStopNoWriter`.

@@ -256,6 +256,20 @@ class PythonWritersTest {
   }
 
   @Test
+  void aNodeThatCannotNameBadLinesRefusesAWriterBeforeItTakesAnyRecord() throws IOException {
+    String program =
+        """
+        save = Process.do_POST
+        Process.do_POST = lambda self: self.answer(400) if "bad=" in self.path else save(self)
+        try:
+            obligo.WallClockWriter(client, "a", "w")
+        except obligo.Refused as refusal:
+            print(refusal.status)
+        """;
+    assertThat(PythonClientTest.outputOf(NODE + program)).containsExactly("400");
+  }
+
+  @Test
   void aWriterCanCloseForGood() throws IOException {
     String program =
         """
