@@ -2,7 +2,8 @@ package obligo.testbed.oracle;
 
 /**
  * Writes rules that all have one {@link RuleForm} at one place, and notice a match too many or too
- * few. Some have a second part of any form, or a long total, which may keep an instance open until it is stored.
+ * few. Some have a second part of any form, or a long total, which may keep an instance open until
+ * it is stored.
  */
 final class FormRules {
   private final Dice dice;

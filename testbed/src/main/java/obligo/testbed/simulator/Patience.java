@@ -12,6 +12,12 @@ record Patience(long limitMs, long extraMs) {
   /** For a tiny heap in calm weather, where only the monitors can be to blame. */
   static final Patience ONE_AT_A_TIME_IN_CALM = new Patience(100_000, 0);
 
+  /**
+   * A settler with tiny pieces tells an owner a few dozen matches in a round trip, where a real one
+   * tells 65,536. In bad weather a hot key's thousands then take many minutes.
+   */
+  private static final Patience PIECE_BY_PIECE = new Patience(USUAL.limitMs, 10 * USUAL.limitMs);
+
   private static final long LONGEST_LULL_MS = 100_000;
 
   /** A heap of this size has room for the instances of one event. */
@@ -26,6 +32,12 @@ record Patience(long limitMs, long extraMs) {
    */
   static Patience oneAtATime(long events, long heapBytes) {
     return new Patience(USUAL.limitMs, ROUND_TRIP_MS * events * HEAP_BYTES_AN_EVENT / heapBytes);
+  }
+
+  static Patience of(Trouble trouble) {
+    return trouble.thresholds().filter(Thresholds::hasTinyPieces).isPresent()
+        ? PIECE_BY_PIECE
+        : USUAL;
   }
 
   boolean isOver(long waitedMs, long sinceLastVerdictMs) {

@@ -60,7 +60,7 @@ final class Run {
   private final List<Ledger> ledgers = new ArrayList<>();
   private final List<Audit.Logged> log = new ArrayList<>();
   private @Nullable IdleCheck idleCheck;
-  private Patience patience = Patience.USUAL;
+  private Patience patience;
   private Consumer<VirtualCluster> start = VirtualCluster::start;
 
   Run(RuleSet rules, List<List<Batch>> batches, Trouble trouble) {
@@ -71,6 +71,7 @@ final class Run {
   Run(RuleSet rules, List<List<Batch>> batches, Trouble trouble, EpochOffset offset) {
     Trouble.Setup setup = trouble.setup();
     this.trouble = trouble;
+    this.patience = Patience.of(trouble);
     this.traceEpochs =
         (int) batches.stream().mapToLong(own -> own.getLast().next().epoch()).max().orElse(0);
     this.network =

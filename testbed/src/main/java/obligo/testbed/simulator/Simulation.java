@@ -37,7 +37,7 @@ final class Simulation {
     Trouble trouble = scenario.trouble();
     long heapBytes = trouble.setup().budget().heapBytes();
     if (scenario.mode() != Mode.STARVED || heapBytes >= Budget.DEFAULT.heapBytes()) {
-      return run(scenario, Patience.USUAL);
+      return run(scenario, Patience.of(trouble));
     }
     Run.Result inCalm =
         run(scenario.with(trouble.with(Weather.CALM)), Patience.ONE_AT_A_TIME_IN_CALM);

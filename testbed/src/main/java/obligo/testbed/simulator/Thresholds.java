@@ -31,6 +31,10 @@ record Thresholds(
         dice.chance(0.3));
   }
 
+  boolean hasTinyPieces() {
+    return weightOfAPiece < Durability.USUAL_WEIGHT_OF_A_PIECE;
+  }
+
   CatchUpLimits catchUpLimits() {
     CatchUpLimits sized = isTiny ? CatchUpLimits.TINY : CatchUpLimits.USUAL;
     return opensLive ? sized : sized.withoutLivePath();

@@ -1,0 +1,42 @@
+package obligo.testbed.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import obligo.engine.paths.WorkPath;
+import obligo.golden.KnownBug;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs of {@link Mode#CROSSED}. Their seeds are fixed, since a few in 10,000 meet a known bug. */
+class CrossedTest {
+  @Test
+  void anyRulesKeepEveryPromiseOnEveryPathUnderAnyFaults() {
+    List<Run.Result> runs = LongStream.range(1, 200).parallel().mapToObj(CrossedTest::run).toList();
+
+    assertThat(runs).flatMap(Run.Result::violations).isEmpty();
+    assertThat(runs).flatMap(Run.Result::paths).contains(WorkPath.values());
+  }
+
+  /** Each fails without one of the guards that {@code tools/guards.txt} lists for this mode. */
+  @ParameterizedTest
+  @ValueSource(
+      longs = {1002, 1004, 1010, 1014, 1101, 1244, 1908, 2012, 2013, 2015, 2018, 2021, 2043, 2587})
+  void aSeedThatNeedsAGuardKeepsEveryPromise(long seed) {
+    assertThat(run(seed).violations()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "no room", fails = "NO_VERDICT_WAITS_FOR_THE_CLOSE", race = true)
+  void instancesThatHadNoRoomGetTheirVerdictsWhileTheLedgersPause() {
+    Scenario scenario = Crossing.of(7_002_544).scenario();
+
+    assertThat(Simulation.run(scenario, new Patience(60_000, 0)).violations()).isEmpty();
+  }
+
+  private static Run.Result run(long seed) {
+    return Simulation.run(seed, Mode.CROSSED);
+  }
+}
