@@ -37,7 +37,9 @@ final class TokenWatch {
     /** Its writer has since come with a new one, unless that was another at the same address. */
     REPLACED,
     /** It was revoked or refused while it was in use. */
-    LOST
+    LOST,
+    /** It has not been used lately. If it comes again, it is not a new one. */
+    IDLE
   }
 
   private record Use(String writer, long token, Standing standing) {
@@ -70,7 +72,7 @@ final class TokenWatch {
     List<Use> inUse = having(earlier, it -> it.standing == Standing.IN_USE && it.token != token);
     List<Use> revoked = having(inUse, it -> isRevoked.test(it.token));
     revoked.forEach(it -> change(it, Standing.LOST, stampMs));
-    if (earlier.stream().noneMatch(it -> it.token == token)) {
+    if (usesOf(writer).stream().noneMatch(it -> it.token == token)) {
       Optional<Use> lost = usesOf(writer).stream().filter(TokenWatch::isLost).findFirst();
       lost.map(List::of).orElse(inUse).forEach(it -> change(it, Standing.REPLACED, stampMs));
     }
@@ -83,12 +85,13 @@ final class TokenWatch {
 
   /** A neighbour at its address is known again by its next post. */
   void left(String writer) {
-    having(usesOf(writer), it -> it.standing == Standing.IN_USE).forEach(this::remove);
+    having(usesOf(writer), it -> it.standing == Standing.IN_USE)
+        .forEach(it -> change(it, Standing.IDLE, 0));
   }
 
   /** The writers that have lost their tokens since it was last asked. */
   List<String> newlyLockedOut(LongPredicate isRevoked, long stampMs) {
-    having(uses(), it -> isIdle(it, stampMs)).forEach(this::remove);
+    retireIdle(isRevoked, stampMs);
     List<Use> inUse = having(uses(), it -> it.standing == Standing.IN_USE);
     Set<Long> revoked =
         inUse.stream()
@@ -97,13 +100,29 @@ final class TokenWatch {
             .filter(isRevoked::test)
             .collect(Collectors.toSet());
     // One that has a good token too may have gone over to that. If not, a refusal will show it.
-    Set<String> letIn =
-        having(inUse, it -> !revoked.contains(it.token)).stream()
-            .map(Use::writer)
-            .collect(Collectors.toSet());
+    Set<String> letIn = writersOf(having(inUse, it -> !revoked.contains(it.token)));
     List<Use> lost = having(inUse, it -> revoked.contains(it.token) && !letIn.contains(it.writer));
     lost.forEach(it -> change(it, Standing.LOST, stampMs));
     return lost.stream().map(Use::writer).distinct().toList();
+  }
+
+  /** An idle token is remembered only while it could be taken for the successor of another. */
+  private void retireIdle(LongPredicate isRevoked, long stampMs) {
+    List<Use> uses = uses();
+    Set<String> active = writersOf(having(uses, it -> !isIdle(it, stampMs)));
+    for (Use use : having(uses, it -> isIdle(it, stampMs))) {
+      if (!active.contains(use.writer)
+          || isRevoked.test(use.token)
+          || byWriter.view().size() > MOST_USES / 2) {
+        remove(use);
+      } else if (use.standing != Standing.IDLE) {
+        change(use, Standing.IDLE, stampMs);
+      }
+    }
+  }
+
+  private static Set<String> writersOf(List<Use> uses) {
+    return uses.stream().map(Use::writer).collect(Collectors.toSet());
   }
 
   /**
@@ -178,6 +197,7 @@ final class TokenWatch {
 
   /** A token that is lost is waited for as long as it takes. */
   private boolean isIdle(Use use, long stampMs) {
-    return !isLost(use) && stampMs - usedMs.computeIfAbsent(use, _ -> stampMs) > LATELY_MS;
+    return use.standing == Standing.IDLE
+        || (!isLost(use) && stampMs - usedMs.computeIfAbsent(use, _ -> stampMs) > LATELY_MS);
   }
 }

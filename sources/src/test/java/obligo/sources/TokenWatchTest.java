@@ -50,6 +50,18 @@ class TokenWatchTest {
   }
 
   @Test
+  void aNeighbourThatPostsSeldomReplacesNoLostToken() {
+    post("host", _ -> false, NEW, OLD);
+    assertThat(watch.posted("host", OLD, _ -> false, 60_000)).isFalse();
+    assertThat(watch.newlyLockedOut(_ -> false, 70_000)).isEmpty();
+    assertThat(watch.newlyLockedOut(this::isOld, 80_000)).containsExactly("host");
+    assertThat(watch.posted("host", NEW, this::isOld, 90_000)).isFalse();
+    assertThat(watch.isLockedOut("host")).isTrue();
+    assertThat(watch.posted("host", OTHER_NEW, this::isOld, 90_000)).isFalse();
+    assertThat(watch.isLockedOut("host")).isFalse();
+  }
+
+  @Test
   void aRefusalCountsOnlyForATokenThatItsWriterWasUsing() {
     post("w", _ -> false, OLD);
     assertThat(watch.isLostBy(new RefusedToken("w", false, NEW), 0)).isFalse();
