@@ -14,6 +14,8 @@
 
 The 10 s had also hidden that a writer's short waits were not noted. A post that comes late, and an answer that the node gave late, are now taken off the leap that follows.
 
+A topic with `"ticks": true` had the same 10 s. It is now three ticks, or 3 s, unless `max_outage` is stated. `DroppedRecordsTest.onlyAStatedMaxOutageExcusesAShortHoleInTicks` had demanded that 8 s be sealed as empty, and now demands a gap.
+
 ## What chance explains
 
 No healthy writer may get gaps, and some post at random with no ticks. A Python copy of each rule ran on 600,000 posts with exponential pauses, and on 2,000 new writers of 150 posts. Each cell has the needless gaps a day, and the share of new writers that got one.

@@ -16,6 +16,9 @@ final class PartitionHoles {
   /** Times that are closer make one step, so that a burst does not wipe out the usual pause. */
   private static final long SHORTEST_STEP_MS = 100;
 
+  /** Ticks come about once a second, and one that is slow is no loss. */
+  private static final long THREE_TICKS_MS = 3000;
+
   private final Offsets offsets;
   private final long safeMs;
   private final long latenessMs;
@@ -37,7 +40,7 @@ final class PartitionHoles {
     this.electedMs = electedMs;
     rhythm = offsets.of(partition).rhythm();
     leaderEpoch = offsets.of(partition).leaderEpoch();
-    safeMs = kafka.surelyKeptMs() > 0 ? kafka.surelyKeptMs() : Rhythm.STEADY_AFTER_MS;
+    safeMs = kafka.surelyKeptMs() > 0 ? kafka.surelyKeptMs() : THREE_TICKS_MS;
     keptMs = kafka.maxOutageMs() + source.timing().retryMs();
     latenessMs = live.latenessMs();
     beginningMs = source.times().startMs(live.context().firstEpoch());

@@ -434,7 +434,9 @@ class DroppedRecordsTest {
   @ParameterizedTest(name = "{0} s, in an outage: {1}, with max_outage: {2}")
   @CsvSource({
     "20, false, false, true",
-    "8, false, false, false",
+    "8, false, false, true",
+    "8, false, true, false",
+    "1, false, false, false",
     "8, true, false, true",
     "20, false, true, false",
     "20, true, true, false"
