@@ -29,6 +29,7 @@ import obligo.state.Table;
 import obligo.storage.journal.Frontier;
 import obligo.storage.journal.SurvivorReader;
 import obligo.storage.raft.Peers;
+import obligo.storage.raft.RecoveryBarrier;
 import obligo.storage.state.ScratchStore;
 import obligo.storage.state.StoreFolder;
 import org.apache.ratis.util.FileUtils;
@@ -174,6 +175,32 @@ class ReplicatedStateStoreTest {
 
     awaitAllCommitsAt(0);
     assertThat(Files.isSameFile(secondLink, storeAt(0).resolve(table.getFileName()))).isTrue();
+  }
+
+  /** A start applies the sealed entries, and so wakes the store, before Ratis has its log. */
+  @Test
+  void commitsInSealedFilesAreAppliedAgainWithNoSecondStart() throws Exception {
+    start(1);
+    save(3);
+    Journals.feed(cluster, 0, 300);
+    Cluster.await(
+        "they are sealed",
+        () ->
+            cluster.files(0, "log_0-.*").stream()
+                .anyMatch(file -> file.toString().contains("sealed")));
+    cluster.kill(0);
+    befall(Mishap.LOST_STORE, 0);
+    var starts = new AtomicInteger();
+    cluster.barriers =
+        others -> {
+          starts.incrementAndGet();
+          return new RecoveryBarrier(others);
+        };
+
+    cluster.start(0);
+
+    assertThat(commitsIn(open())).isEqualTo(3);
+    assertThat(starts).hasValue(1);
   }
 
   private void awaitAllCommitsAt(int seat) {

@@ -250,6 +250,7 @@ public final class Member implements AutoCloseable {
 
   void start() throws IOException {
     server.start();
+    wholeLog.noteRatisStarted();
     RatisTimeout.ignorePauses(server);
   }
 

@@ -19,12 +19,17 @@ final class WholeLog {
   private final SealedLog sealed;
   private final Supplier<RaftLog> ratis;
   private final int mostInRatis;
+  private volatile boolean hasRatisStarted;
 
   WholeLog(ReplicaFolder disk, Supplier<RaftLog> ratis, int mostInRatis) throws IOException {
     this.disk = disk;
     this.sealed = disk.openSealedLog();
     this.ratis = ratis;
     this.mostInRatis = mostInRatis;
+  }
+
+  void noteRatisStarted() {
+    hasRatisStarted = true;
   }
 
   TermIndex snapshotEntry() {
@@ -40,6 +45,10 @@ final class WholeLog {
 
   /** Null if the entry has been purged, or is yet to come. */
   @Nullable LogEntryProto get(long index) throws RaftLogIOException {
+    if (!hasRatisStarted && index <= sealed.last().getIndex()) {
+      // These are applied before Ratis has a log, and a state store reads them back at once.
+      return getSealed(index);
+    }
     LogEntryProto entry = null;
     try {
       entry = ratis.get().get(index);
