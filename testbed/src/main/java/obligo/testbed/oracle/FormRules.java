@@ -118,11 +118,14 @@ final class FormRules {
         "%s(key == e.key%s) at %s"
             .formatted(
                 dice.oneOf("fail", "open"), dice.chance(0.4) ? ", " + order("e") : "", place);
-    return "%s[%d,%d] e: done(%s) at %s then (%s)"
+    // Matches that are bound one by one cannot be added up, so some bind another type.
+    boolean isSome = dice.oneOf(true, false);
+    return "%s[%d,%d] e: %s(%s) at %s then (%s)"
         .formatted(
-            dice.oneOf("some", "every"),
+            isSome ? "some" : "every",
             dice.oneOf(0, 0, -3),
             width(),
+            isSome ? "fail" : "done",
             key(),
             place,
             dice.oneOf(

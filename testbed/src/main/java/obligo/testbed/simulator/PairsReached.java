@@ -18,15 +18,19 @@ final class PairsReached {
   private record Pair(Focus focus, WorkPath path) {
     /**
      * A global rule runs at a hub, which has none of a node's paths and routes its own questions.
-     * Keepers serve only groups. The live path leaves every rule with steps to catch-up.
+     * Keepers serve only groups. A rule with steps is left to catch-up, which asks a single node
+     * directly, and its questions are too urgent to be relayed.
      */
     boolean isPossible() {
       boolean isGlobal = focus.form() == RuleForm.GLOBAL;
+      boolean hasSteps = focus.form() == RuleForm.STEPS;
       return switch (path) {
-        case LIVE -> !isGlobal && focus.form() != RuleForm.STEPS;
-        case CATCH_UP, STORE, TOTALS, LANES -> !isGlobal;
+        case LIVE -> !isGlobal && !hasSteps;
+        case CATCH_UP, STORE, TOTALS -> !isGlobal;
         case KEEPERS -> !isGlobal && focus.isAtAGroup();
-        case RELAYS, INDEX_ON_DISK -> true;
+        case LANES -> !isGlobal && (focus.isAtAGroup() || !hasSteps);
+        case RELAYS -> !hasSteps;
+        case INDEX_ON_DISK -> true;
       };
     }
 
