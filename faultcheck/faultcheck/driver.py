@@ -136,7 +136,7 @@ class Driver:
 
         self.wait_for("the versions are given", is_given)
         rules = replies[-1].json()
-        return {name: rules["versions"][-1][name] for name in ("version", "start", "states_from")}
+        return {name: rules["versions"][-1][name] for name in ("version", "start", "states_from", "restatements_from")}
 
     def command_source(self):
         """The process that the program's own subscriber reads from, or any of the log if it is between two."""

@@ -23,10 +23,10 @@ def version_starts(record):
     return {change["version"]: json.loads(change["reply"])["start"] for change in record.read("changes") if change["status"] == 200}
 
 
-def state_starts(record: Any) -> dict[int, int]:
-    """The epoch from which each version's new states are followed: that which the ledgers had reached, and at the latest its start."""
+def state_starts(record: Any) -> dict[int, tuple[int, int]]:
+    """For each version's new states, the epoch from which they are followed, at the latest its start, and the first whose restatement covers them."""
     replies = {change["version"]: json.loads(change["reply"]) for change in record.read("changes") if change["status"] == 200}
-    return {version: min(reply["start"], reply.get("states_from", inf)) for version, reply in replies.items()}
+    return {version: (min(reply["start"], reply.get("states_from", inf)), reply.get("restatements_from", 0)) for version, reply in replies.items()}
 
 
 def abandonments(record):

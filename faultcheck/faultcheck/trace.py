@@ -25,7 +25,7 @@ def position_after(batch):
 
 class Trace:
     def __init__(self, groups, batches, first_epoch, starts=None):
-        """`batches` has each node's batches, in order, and `starts` the first epoch of each later version's new states."""
+        """`batches` has each node's batches, in order, and `starts` is what `state_starts` gives."""
         self.groups, self.batches, self.first_epoch, self._starts = groups, batches, first_epoch, starts
         self.seals = {node: {} for node in batches}  # epoch -> the number of the batch that sealed it
         self.ends = defaultdict(list)  # epoch -> each (node, number of the batch) that ended it
@@ -73,8 +73,11 @@ class Trace:
     def state(self, node, on, off, key, added_by=None):
         """A function from an epoch to whether the state is on at its end, or to None if that is not known."""
         seals, gaps, restatements = self.seals[node], self._gaps[node], self._restatements[node]
+        unknowing = set()  # restatements that may be older than the state
         if added_by:  # All before that version is as unknown as a gap.
-            gaps = sorted([*gaps, self._starts[added_by] - 1])
+            first, covered_from = self._starts[added_by]
+            gaps = sorted([*gaps, first - 1])
+            unknowing = {epoch for epoch in restatements if epoch < covered_from}
         switches = sorted([*self.events(node, on, key), *self.events(node, off, key)], key=lambda e: (e.epoch, e.index))
         last_switch = {event.epoch: event.fields["type"] == on for event in switches if event.epoch in seals}
         switch_epochs = list(last_switch)
@@ -83,7 +86,7 @@ class Trace:
             if t not in seals:
                 return None
             switched, restated = latest(switch_epochs, t), latest(restatements, t)
-            if latest(gaps, t) > max(switched, restated):
+            if latest(gaps, t) > max(switched, restated) or (restated > switched and restated in unknowing):
                 return None
             return switched >= restated and last_switch.get(switched, False)
         return is_on

@@ -89,7 +89,7 @@ public final class ClusterOptions {
     }
 
     return base.withLimits(changed.check())
-        .withTimetable(base.timetable().with(firstEpoch.ofANewCluster(workload)))
+        .withTimetable(firstEpoch.ofANewCluster(workload))
         .withJournal(journal == null ? base.journal() : journal)
         .withUndeclaredTypes(undeclaredTypes || base.undeclaredTypes())
         .withDatagrams(!noDatagrams && base.datagrams());

@@ -5,6 +5,7 @@ import obligo.language.RuleSet;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.model.EpochOffset;
+import obligo.node.deployment.Timetable;
 import obligo.sources.Sources;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -30,11 +31,17 @@ public final class FirstEpochOption {
           "Nothing happened before the first epoch, and all states start off. By default that time is unknown.")
   boolean noPast;
 
-  /** With sources, {@code now} is the default, which is fixed only once the cluster is made. */
-  EpochOffset ofANewCluster(WorkloadFolder workload) {
-    return "now".equals(given) && !Sources.of(workload).isEmpty()
-        ? new EpochOffset(0, !noPast)
-        : offset(workload.ruleSet());
+  /**
+   * The epoch of a number begins now, and that of a time at that time. With sources, {@code now} is
+   * the default, which is fixed only once the cluster is made.
+   */
+  Timetable ofANewCluster(WorkloadFolder workload) {
+    RuleSet rules = workload.ruleSet();
+    boolean isDefault = "now".equals(given) && !Sources.of(workload).isEmpty();
+    var from1970 = new Timetable(isDefault ? 0 : epoch(rules), 0, !noPast);
+    return isNumber()
+        ? from1970.beginningAt(System.currentTimeMillis(), rules.epochMillis())
+        : from1970;
   }
 
   /** For a run through a trace. */

@@ -165,7 +165,7 @@ public final class NodeMonitor implements Monitor {
             (version, plan) -> {
               schema = plan.ruleSet().schema();
               if (version.number() > 1) {
-                settler.addStates(plan.ruleSet().states(), version.statesFrom());
+                settler.addStates(plan.ruleSet().states(), version.stateStart());
               }
               settler.addPlan(plan);
               sessions.addPlan(plan);

@@ -10,7 +10,8 @@ import obligo.model.Epochs;
  * How far the ledgers were when a change of the rules was made. It is logged with the change, but
  * is no part of what the operator asked for.
  *
- * @param present the first epoch that no ledger had begun, or {@code FOREVER} if that was not noted
+ * @param present the first epoch that no ledger or source had begun. It is {@code FOREVER} if the
+ *     change adds no state, or those are to begin with its version, which then starts no earlier
  * @param sparedFrom for each node that was far behind, the first epoch whose instances the change
  *     does not abandon
  * @param overrules whether it abandons rules and was logged before format level 6. The log then

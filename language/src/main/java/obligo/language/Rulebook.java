@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import obligo.formats.Sha256;
 import obligo.model.BadInput;
 import obligo.model.Deferred;
+import obligo.model.Epochs;
 import obligo.model.Schema;
 
 /**
@@ -49,9 +50,12 @@ public record Rulebook(List<Version> versions) {
       ChangeDetails details,
       byte[] change,
       Deferred<List<String>> removed) {
-    /** The states that it adds begin at this epoch, unknown. */
-    public long statesFrom() {
-      return Math.min(circumstances.present(), start);
+    /**
+     * Of the states that it adds. Its own start follows the monitors, and a ledger may be ahead.
+     */
+    public StateStart stateStart() {
+      long present = circumstances.present();
+      return new StateStart(Math.min(present, start), present == Epochs.FOREVER ? start : present);
     }
 
     /**
@@ -186,11 +190,11 @@ public record Rulebook(List<Version> versions) {
     return newest().topology().members(node).isEmpty() && hasListed(node);
   }
 
-  /** The first epoch of each state that the first version lacks, by its name. */
-  public Map<String, Long> addedStates() {
-    Map<String, Long> starts = new HashMap<>();
+  /** Each state that the first version lacks, by its name. */
+  public Map<String, StateStart> addedStates() {
+    Map<String, StateStart> starts = new HashMap<>();
     for (Version version : versions) {
-      version.summary().states().forEach(state -> starts.putIfAbsent(state, version.statesFrom()));
+      version.summary().states().forEach(state -> starts.putIfAbsent(state, version.stateStart()));
     }
     version(1).ruleSet().states().forEach(state -> starts.remove(state.name()));
     return starts;

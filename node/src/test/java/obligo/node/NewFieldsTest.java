@@ -198,7 +198,7 @@ class NewFieldsTest {
     return answers.getLast();
   }
 
-  private static HttpRequest.Builder change(
+  static HttpRequest.Builder change(
       LocalServers cluster, int base, String rules, String nodes, boolean isDryRun) {
     String body =
         Json.write(

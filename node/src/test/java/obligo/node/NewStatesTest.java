@@ -10,12 +10,15 @@ import obligo.node.deployment.Settings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(180)
 class NewStatesTest {
   private static final String EVENTS = "event ask() event up() event down()";
   private static final String WITH_A_STATE =
       EVENTS + " state lit() from up to down rule bright on q: ask at all expect lit at here";
+  private static final String NODES = "'a', 'b', 'c'";
   private static final String RESTATE =
       "{'node':'%s','epoch':%d,'through':%d,'restate':true,'events':[{'type':'up'}]}";
 
@@ -43,9 +46,41 @@ class NewStatesTest {
     }
   }
 
+  /** No grant follows a ledger that is alone so far ahead, so the version starts behind it. */
+  @ParameterizedTest
+  @ValueSource(strings = {EVENTS, "event ask()"})
+  void aRestatementThatWasSavedAheadOfTheVersionDoesNotCount(String before, @TempDir Path folder)
+      throws IOException {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT, before).startAll()) {
+      save(cluster, "{'node':'a','epoch':0,'through':2998}");
+      save(cluster, "{'node':'a','epoch':2999,'restate':true}");
+
+      assertThat(apply(cluster)).isLessThan(2999);
+
+      save(cluster, "{'node':'b','epoch':0,'through':3001}");
+      save(cluster, "{'node':'c','epoch':0,'through':3001}");
+      save(cluster, "{'node':'a','epoch':3000,'events':[{'type':'ask'}]}");
+      save(cluster, "{'node':'a','epoch':3001,'restate':true,'events':[{'type':'ask'}]}");
+      Await.until("both are judged", () -> verdicts(cluster).size() == 2);
+      assertThat(verdicts(cluster)).containsExactlyInAnyOrder("a undecided", "a broken");
+    }
+  }
+
+  @Test
+  void noStateIsAddedWhileANodeDoesNotSayHowFarItIs(@TempDir Path folder) throws IOException {
+    Settings local = Settings.DEFAULT.withJournal(Settings.JournalMode.LOCAL);
+    try (var cluster = new LocalServers(folder, local, EVENTS).startAll()) {
+      cluster.stop("a");
+      var change = NewFieldsTest.change(cluster, 1, WITH_A_STATE, NODES, /* isDryRun= */ false);
+
+      Await.until(
+          "the change is refused",
+          () -> cluster.send(change).body().contains("a does not say how far its journal is"));
+    }
+  }
+
   private static long apply(LocalServers cluster) {
-    var answer =
-        NewFieldsTest.post(cluster, 1, WITH_A_STATE, "'a', 'b', 'c'", /* isDryRun= */ false);
+    var answer = NewFieldsTest.post(cluster, 1, WITH_A_STATE, NODES, /* isDryRun= */ false);
     return Json.parse(answer.body()).get("start").integer();
   }
 

@@ -170,20 +170,20 @@ public record DataFolder(Path path) {
   }
 
   /**
-   * Writes the files of a cluster whose first epoch begins now, and returns its deployment with
-   * absolute paths.
+   * Writes the files of a cluster, and returns its deployment with absolute paths. Its first epoch
+   * begins now, unless its timetable has another than 0.
    */
   public Deployment create(WorkloadFolder workload, Deployment placed) throws IOException {
     Sources sources = Sources.of(workload);
     Timetable asked = placed.settings().timetable();
     long nowMs = System.currentTimeMillis();
-    Settings settings =
-        placed
-            .settings()
-            .withTimetable(
-                sources.isEmpty()
-                    ? asked.beginningAt(nowMs, workload.ruleSet().epochMillis())
-                    : asked.forSources(nowMs, Sources.timesOf(workload.ruleSet())));
+    Settings settings = placed.settings();
+    if (!sources.isEmpty()) {
+      settings =
+          settings.withTimetable(asked.forSources(nowMs, Sources.timesOf(workload.ruleSet())));
+    } else if (asked.firstEpoch() == 0) {
+      settings = settings.withTimetable(asked.beginningAt(nowMs, workload.ruleSet().epochMillis()));
+    }
     settings.requireFitFor(sources);
     copy(workload);
     if (asked.firstEpoch() == 0 && !sources.nodesWithTopics().isEmpty()) {

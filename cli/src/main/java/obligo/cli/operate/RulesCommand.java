@@ -198,6 +198,12 @@ public final class RulesCommand implements Subcommand {
       sources.saveInTheFolder();
       sources.awaitInForce(
           made.sources().stream().map(SourceChange::node).toList(), made.version());
+      if (!made.difference().states().isEmpty()) {
+        var all = ReportJson.read(operator.get(PATH), RuleVersions.class);
+        System.out.printf(
+            "a restatement covers the new states from epoch %d%n",
+            all.versions().get(made.version() - 1).restatementsFrom());
+      }
       return 0;
     }
 

@@ -10,6 +10,7 @@ import java.util.Set;
 import obligo.engine.explain.StateReader;
 import obligo.language.Literal;
 import obligo.language.State;
+import obligo.language.StateStart;
 import obligo.migration.OldStates;
 import obligo.model.Batch;
 import obligo.model.Epochs;
@@ -34,7 +35,7 @@ public final class InquiredStates implements StateReader {
 
   private final KeyDigest digest;
   private final List<Key> keys;
-  private final Set<String> added;
+  private final Map<String, StateStart> addedAt;
   private final Map<State, Histories> histories = new LinkedHashMap<>();
   private final boolean isTrimmed;
   private long closedFrom = Epochs.FOREVER;
@@ -43,8 +44,8 @@ public final class InquiredStates implements StateReader {
     return opener(digestSecret, Map.of());
   }
 
-  /** The same, with the first epoch of each state that was added to the running cluster. */
-  public static Opener opener(long digestSecret, Map<String, Long> addedAt) {
+  /** The same, with the start of each state that was added to the running cluster. */
+  public static Opener opener(long digestSecret, Map<String, StateStart> addedAt) {
     return (declared, keys, journal, hasPast) ->
         new InquiredStates(digestSecret, declared.states(), addedAt, keys, journal, hasPast);
   }
@@ -52,13 +53,13 @@ public final class InquiredStates implements StateReader {
   private InquiredStates(
       long secret,
       List<State> declared,
-      Map<String, Long> addedAt,
+      Map<String, StateStart> addedAt,
       List<Key> keys,
       SavedEpochs journal,
       boolean hasPast) {
     digest = new KeyDigest(secret);
     this.keys = keys;
-    added = addedAt.keySet();
+    this.addedAt = addedAt;
     isTrimmed = journal.first() > 0;
     var saved = new NodeStates(journal, digest, hasPast, Scratch.NONE);
     var none = new NodeStates(journal, digest, hasPast, Scratch.NONE);
@@ -88,7 +89,8 @@ public final class InquiredStates implements StateReader {
     Batch epochs = whole.forStates();
     histories.forEach(
         (state, both) -> {
-          if (added.contains(state.name())) {
+          StateStart added = addedAt.get(state.name());
+          if (added != null) {
             both.early.followALateTurn(whole, state);
             both.saved.followALateTurn(whole, state);
           }
@@ -102,8 +104,8 @@ public final class InquiredStates implements StateReader {
                   epochs.through(),
                   epochs.restate(),
                   false);
-          both.early.follow(narrowed, state, digest);
-          both.saved.follow(narrowed, state, digest);
+          both.early.follow(narrowed, state, added, digest);
+          both.saved.follow(narrowed, state, added, digest);
         });
   }
 

@@ -20,6 +20,7 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.language.State;
+import obligo.language.StateStart;
 import obligo.model.Batch;
 import obligo.model.Epochs;
 import obligo.model.Event;
@@ -44,7 +45,7 @@ final class NodeStates {
   private final boolean hasPast;
   private final Scratch scratch;
   private final Map<String, State> declared = new LinkedHashMap<>();
-  private final Map<String, Long> addedAt = new HashMap<>();
+  private final Map<String, StateStart> addedAt = new HashMap<>();
   private final BitSet eventTypes = new BitSet();
 
   /** After a restart this may have states whose declarations have not come yet. */
@@ -70,13 +71,10 @@ final class NodeStates {
     this.hasPast = hasPast;
   }
 
-  /**
-   * Has a state that was added to a running cluster begin at an epoch, unknown. A ledger that
-   * restated before then did not speak of it.
-   */
-  void beginAt(String state, long epoch) {
+  /** Notes that a state was added to a running cluster. */
+  void beginAt(String state, StateStart start) {
     if (!declared.containsKey(state)) {
-      addedAt.put(state, epoch);
+      addedAt.put(state, start);
     }
   }
 
@@ -88,9 +86,9 @@ final class NodeStates {
     unheard.noteDeclared(state.name());
     eventTypes.set(state.from().id());
     eventTypes.set(state.to().id());
-    long first = Math.max(addedAt.getOrDefault(state.name(), 0L), journal.first());
-    int value =
-        hasPast || first > 0 || addedAt.containsKey(state.name()) ? Matches.UNKNOWN : Matches.OFF;
+    StateStart added = addedAt.get(state.name());
+    long first = Math.max(added == null ? 0 : added.epoch(), journal.first());
+    int value = hasPast || first > 0 || added != null ? Matches.UNKNOWN : Matches.OFF;
     histories.computeIfAbsent(state.name(), _ -> StateHistory.startingAt(first, value));
     followed =
         declared.values().stream()
@@ -253,10 +251,11 @@ final class NodeStates {
             epochs.epoch(), 0, turns, epochs.end(), epochs.through(), epochs.restate(), false);
     next = Long.MAX_VALUE;
     for (Followed each : followed) {
-      if (addedAt.containsKey(each.state.name())) {
+      StateStart added = addedAt.get(each.state.name());
+      if (added != null) {
         each.history.followALateTurn(whole, each.state);
       }
-      each.history.follow(narrowed, each.state, digest);
+      each.history.follow(narrowed, each.state, added, digest);
       next = Math.min(next, each.history.next());
     }
   }
@@ -286,7 +285,8 @@ final class NodeStates {
     // history.
     var begun = new TreeMap<>(histories);
     addedAt.forEach(
-        (name, start) -> begun.computeIfPresent(name, (_, its) -> its.next() > start ? its : null));
+        (name, start) ->
+            begun.computeIfPresent(name, (_, its) -> its.next() > start.epoch() ? its : null));
     out.writeVarint(begun.size());
     begun.forEach(
         (name, history) -> {
@@ -295,11 +295,11 @@ final class NodeStates {
           history.checkpoint(isSmall ? Math.min(keepFrom, ifSmallFrom) : keepFrom, out);
         });
     for (State state : declared.values()) {
-      Long start = addedAt.get(state.name());
+      StateStart start = addedAt.get(state.name());
       if (start != null) {
         noted.add(state.name());
         out.writeText(state.name());
-        out.writeVarint(start);
+        out.writeVarint(start.epoch());
         out.writeVarint(state.from().id());
         out.writeVarint(state.to().id());
       }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import obligo.language.State;
+import obligo.language.StateStart;
 import obligo.model.Batch;
 import obligo.model.Epochs;
 import obligo.model.SavedEpochs;
@@ -195,8 +196,8 @@ public final class Settler implements Answerer {
     unplanned.removeIf(request -> open(request) && forget(request));
   }
 
-  /** Comes before {@link #addPlan} for a version after the first, which starts at that epoch. */
-  public void addStates(List<State> declared, long start) {
+  /** Comes before {@link #addPlan} for a version after the first. */
+  public void addStates(List<State> declared, StateStart start) {
     declared.forEach(state -> states.beginAt(state.name(), start));
   }
 

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.language.State;
+import obligo.language.StateStart;
 import obligo.model.Batch;
 import obligo.model.Epochs;
 import obligo.model.Event;
@@ -24,6 +25,7 @@ import obligo.protocol.Feed;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Matches;
 import obligo.state.Scratch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The values of one state's keys at one node, in the epochs from {@code first} until {@link #next}.
@@ -97,8 +99,12 @@ final class StateHistory {
     return log;
   }
 
-  /** Takes what it lacks of these epochs, unless it lacks earlier ones too. */
-  void follow(Batch whole, State state, KeyDigest digest) {
+  /**
+   * Takes what it lacks of these epochs, unless it lacks earlier ones too.
+   *
+   * @param added null if the first version of the rules has the state
+   */
+  void follow(Batch whole, State state, @Nullable StateStart added, KeyDigest digest) {
     Batch epochs = whole.forStates();
     if (next < epochs.epoch() || next > epochs.through()) {
       return;
@@ -107,7 +113,7 @@ final class StateHistory {
       reset(Matches.UNKNOWN);
     } else if (next == epochs.epoch()) {
       if (epochs.restate()) {
-        reset(Matches.OFF);
+        reset(added != null && next < added.restatementsFrom() ? Matches.UNKNOWN : Matches.OFF);
       }
       turn(epochs.events(), state, digest);
       mostSetKeys += epochs.events().size();

@@ -48,8 +48,8 @@ public record Timetable(long firstEpoch, long originMs, boolean hasPast, boolean
   }
 
   /**
-   * Present if epochs count from 1970: with sources, or the first epoch {@code now}. In the second
-   * case the origin is off by the moments that the cluster's birth took.
+   * Present if epochs count from 1970: with sources, or a first epoch that was given as a time. An
+   * earlier release moved the origin by the moments that the cluster's birth took.
    */
   public Optional<EpochTimes> timesOfDay(long epochMs) {
     boolean isUnix =

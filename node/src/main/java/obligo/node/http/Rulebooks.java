@@ -332,22 +332,43 @@ final class Rulebooks {
   }
 
   /**
-   * Has new states be followed from now on, so that a ledger may restate as soon as the change is
-   * made. Not so if their events are new too: until the commit no restatement can hold those. Nor
-   * with sources, whose open epochs were read without them.
+   * See {@link Circumstances#present}. New states are followed from now on, so that a ledger may
+   * restate as soon as the change is made. They begin no earlier than a version could if their
+   * events are new too, since until the commit no restatement can hold those, or with sources,
+   * whose open epochs were read without them.
    */
   private long present(Amendment change, Rulebook.Version base, String token) {
-    List<String> added = change.difference().states();
-    int types = base.ruleSet().schema().types().size();
-    if (added.isEmpty()
-        || !host.cluster().sources().isEmpty()
-        || change.next().states().stream()
-            .anyMatch(it -> Math.max(it.from().id(), it.to().id()) >= types)) {
+    if (change.difference().states().isEmpty()) {
       return Epochs.FOREVER;
     }
-    return LateStart.present(status.glance(token))
-        .map(epoch -> host.cluster().offset().internal(epoch))
-        .orElse(Epochs.FOREVER);
+    int types = base.ruleSet().schema().types().size();
+    boolean mayBeginEarly =
+        host.cluster().sources().isEmpty()
+            && change.next().states().stream()
+                .allMatch(it -> Math.max(it.from().id(), it.to().id()) < types);
+    long earliestVersion = controlState().earliestNotice();
+    long present = firstUnbegunEpoch(base.ruleSet().topology(), token);
+    return mayBeginEarly || present > earliestVersion ? present : Epochs.FOREVER;
+  }
+
+  /** A node that does not answer may have saved a restatement in any epoch, so it must be heard. */
+  private long firstUnbegunEpoch(Topology listed, String token) {
+    EpochOffset offset = host.cluster().offset();
+    long first = offset.firstEpoch();
+    for (ClusterStatus.Node node : status.glance(token).nodes()) {
+      Optional<Long> unbegun = LateStart.firstUnbegun(node);
+      if (unbegun.isEmpty() && listed.members(node.name()).isPresent()) {
+        throw Problem.unavailable(
+            "nothing was changed: %s does not say how far its journal is, so an old restatement there could pass for one of the new state"
+                .formatted(node.name()));
+      }
+      first = Math.max(first, unbegun.orElse(first));
+    }
+    if (!host.cluster().sources().isEmpty()) {
+      // A source holds records up to the present in epochs that its journal lacks.
+      first = Math.max(first, host.cluster().times().epochAt(host.clock().nowMs()) + 1);
+    }
+    return offset.internal(first);
   }
 
   /** See {@link Circumstances#sparedFrom}. */

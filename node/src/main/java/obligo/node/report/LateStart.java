@@ -47,20 +47,7 @@ public final class LateStart {
     return Math.min(granted, furthest(firstEpoch - 1, status) + 1);
   }
 
-  /** The first epoch that no ledger has begun, if every node says how far it is. */
-  public static Optional<Long> present(ClusterStatus status) {
-    long present = 0;
-    for (ClusterStatus.Node node : status.nodes()) {
-      Optional<Long> first = firstUnbegun(node);
-      if (first.isEmpty()) {
-        return first;
-      }
-      present = Math.max(present, first.get());
-    }
-    return Optional.of(present);
-  }
-
-  static Optional<Long> firstUnbegun(ClusterStatus.Node node) {
+  public static Optional<Long> firstUnbegun(ClusterStatus.Node node) {
     return Optional.ofNullable(node.position())
         .map(next -> next.epoch() + Math.min(1, next.offset()));
   }

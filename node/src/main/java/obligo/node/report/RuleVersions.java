@@ -18,6 +18,7 @@ public record RuleVersions(int version, List<Version> versions) {
    * open instances were given up with it, and those that start later than it does.
    *
    * @param statesFrom the epoch from which the states that it adds are followed
+   * @param restatementsFrom the first epoch in which a restatement covers those states
    * @param madeAt in ISO 8601. The first version has no such time, nor has one from before format
    *     level 10
    */
@@ -28,6 +29,7 @@ public record RuleVersions(int version, List<Version> versions) {
       List<String> abandoned,
       List<LateRule> lateRules,
       long statesFrom,
+      long restatementsFrom,
       boolean startsNow,
       @Nullable String madeAt,
       @Nullable String by,
@@ -60,7 +62,8 @@ public record RuleVersions(int version, List<Version> versions) {
         version.summary().rules().size(),
         version.abandoned(),
         LateRule.allOf(version, offset),
-        offset.external(version.statesFrom()),
+        offset.external(version.stateStart().epoch()),
+        offset.external(version.stateStart().restatementsFrom()),
         details.startsNow(),
         details.madeAtMs() == 0 ? null : Instant.ofEpochMilli(details.madeAtMs()).toString(),
         details.by().isEmpty() ? null : details.by(),

@@ -20,6 +20,7 @@ import obligo.engine.settler.SettlerLimits;
 import obligo.language.Comparison;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
+import obligo.language.StateStart;
 import obligo.model.Batch;
 import obligo.model.EpochOffset;
 import obligo.model.Event;
@@ -30,7 +31,7 @@ import org.junit.jupiter.api.Test;
 
 /** A state is added at epoch 20. Key 1 is turned on before that, and off in epoch 60. */
 class AddedStateTest {
-  private static final long START = 20;
+  private static final StateStart START = new StateStart(20, 70);
   private static final RuleSet RULES =
       Rules.compile(
           "event up(id: int) event down(id: int) state busy(id) from up to down",
@@ -77,6 +78,18 @@ class AddedStateTest {
     assertThat(valuesOfKeyOne(batches, Optional.empty()))
         .extracting(Match::epoch, Match::amount)
         .endsWith(tuple(60L, StateReader.OFF), tuple(65L, StateReader.UNKNOWN));
+  }
+
+  @Test
+  void aRestatementThatMayBeOlderThanTheStateLeavesItsOtherKeysUnknown() {
+    List<Batch> batches = new ArrayList<>(BATCHES);
+    for (int epoch : List.of(69, 70)) {
+      batches.set(epoch, new Batch(epoch, 0, List.of(), Batch.End.SEAL, epoch, true, false));
+    }
+
+    assertThat(valuesOfKeyOne(batches, Optional.empty()))
+        .extracting(Match::epoch, Match::amount)
+        .endsWith(tuple(69L, StateReader.UNKNOWN), tuple(70L, StateReader.OFF));
   }
 
   private static void assertThatKeyOneIsUnknownUntilItIsSet(Optional<byte[]> checkpoint) {

@@ -1,0 +1,28 @@
+# core-2: a restatement from before a state was declared turned that state off
+
+Found by a model that tested the core with real processes.
+
+**How it showed.** One ledger had cleared a backlog, which ended with a restatement in epoch 799. Another was slower. `apply` then added a state, in a version that started at epoch 360.
+No ledger ever spoke of that state, yet `frozen(...)` was `broken` and `not frozen(...)` was `met`.
+
+**Cause.** An added state began at `min(present, start)`. A version's start follows the grants, and so the monitors, and a journal can be beyond them all. Every restatement from the state's first epoch on counted for it.
+By reading, the same held of a restatement in a source's open epochs, which are behind the clock by its lateness.
+
+**Fix.** `StateStart` has two epochs. Events count from the first, as before. Restatements count from the second, which is the first epoch that no journal had begun, and with sources no earlier than the clock.
+An earlier restatement makes each key unknown that it has no event for. `apply` prints that epoch, and `GET /v1/rules` has it as `restatements_from`.
+The change was already logged with `present`. That is now also noted for new events and for sources, if it is beyond the earliest start that the version could get.
+
+**Options.**
+
+| Option | Why not |
+| --- | --- |
+| Begin the whole state at `present` | It throws away the slower ledgers' events in between, which do decide keys. |
+| Ignore an early restatement | It can turn a key off without an event, so a key that was on would stay on. |
+| An epoch for each node | A slow ledger may still have an old restatement in its backlog: see [P105](p105-a-restatement-right-after-apply.md). |
+| A note in each journal, as for added fields | It would serve a node that is cut off. But a restatement just after `apply` would race with it, and it changes the journal's format. |
+
+**What is left.** The cluster knows where a restatement was saved, and not when it was made. One that arrives while `apply` runs, or later, is trusted if its epoch is late enough. So ledgers must still be prepared first.
+
+**Tests.** `NewStatesTest.aRestatementThatWasSavedAheadOfTheVersionDoesNotCount` and `noStateIsAddedWhileANodeDoesNotSayHowFarItIs`, and `AddedStateTest` for explanations. No test has a source's open epochs.
+
+**Cost.** Availability: a state cannot be added while a listed node's journal does not answer, since it may hold a restatement in any epoch. Other changes are made as before. No format changes.
