@@ -98,9 +98,10 @@ public enum Format {
    * have matches that its cursor does not cover yet. Version 4 says how late a trigger came, and
    * version 5 adds other nodes' late events. In version 6 an obligation may have only a prefix of
    * its key, and a group fewer than eight shares. Version 7 says whether a late event's time is
-   * exact, and version 8 whether it may be a repeat.
+   * exact, and version 8 whether it may be a repeat. In version 9 a gap may hold only from some
+   * instance on.
    */
-  STATE_STORE(Scope.STORED, 'Q', 1, 8),
+  STATE_STORE(Scope.STORED, 'Q', 1, 9),
 
   /** The frames and datagrams of a connection between two processes. */
   LINK(Scope.BETWEEN_PROCESSES, 'L', 4),

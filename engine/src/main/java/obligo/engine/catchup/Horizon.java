@@ -6,6 +6,9 @@ import obligo.model.Epochs;
  * How far an instance asks whose matches are too many to hold or to judge at once. It reads its
  * windows a span of epochs at a time, and is folded after each, so all that it keeps in between is
  * its residual. The span follows the density of the matches.
+ *
+ * <p>Epochs beyond it are unanswered, and those before it are read only through the residual, so
+ * any form of rule may have one.
  */
 final class Horizon {
   private static final int FIRST_SPAN = 64;

@@ -16,6 +16,10 @@ import obligo.planner.Values;
  * A global rule's facts through an epoch, as its hub logs them. A successor asks only about later
  * epochs, so the journals need not keep what its open instances have read.
  *
+ * <p>A slot that it lacks is unknown before the rule's floor if it is one of events. For a state
+ * nothing marks that, so this rests on {@code StepReach}: no new step reads an epoch before the
+ * floor.
+ *
  * <pre>
  * past = through count (name digest first-node facts)...        see {@link FactsCodec}
  * </pre>

@@ -18,6 +18,9 @@ import obligo.protocol.Matches;
  * The changes that members have fed of one state. A reset sets all keys of its node, and has the
  * key zero. A member that has named a key as {@linkplain Feed#BUSY busy} is asked about it from
  * then on.
+ *
+ * <p>A key with no change counts as off. That holds because each feed begins with a reset, which is
+ * kept if it says "unknown", and no row is taken that begins before what is kept.
  */
 final class FedStates implements Rendezvous.Store {
   private record Key(long high, int low) {}

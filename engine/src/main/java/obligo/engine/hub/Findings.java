@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The matches that wait for a batch's next answer, in the order in which they were found.
  *
+ * <p>Matches of several nodes are joined only for a need of {@code COUNTS} or less. An asker that
+ * tells nodes apart, or has a cursor for each, must ask for {@code NODES} or more.
+ *
  * <pre>
  * match | row 32 | node 32 | epoch 64 | value 64 |
  * </pre>

@@ -15,6 +15,9 @@ import obligo.protocol.Coverage;
  * waits for the others. Silent ones are all named: they cause no answers, and may stay away for
  * long.
  *
+ * <p>A member that is not named has reached the common epoch. So the cap can only delay a verdict,
+ * whatever the form of its rule.
+ *
  * @param moving those of them that have lately got further
  * @param mostNamed how many of those a batch may name
  */

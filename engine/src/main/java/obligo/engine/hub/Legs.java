@@ -13,6 +13,10 @@ import obligo.protocol.Gap;
  * which one {@link Group} covers. The batch is covered as far as all its unfinished legs are.
  *
  * <p>Every leg is looked at in every round, so what that reads lies in two arrays.
+ *
+ * <p>A node counts as having answered outside the epochs of its legs, since feeds have shown that
+ * no row has a match there. Every node that is behind in a leg is listed, so any form of rule may
+ * read the coverage.
  */
 final class Legs {
   interface Leg {

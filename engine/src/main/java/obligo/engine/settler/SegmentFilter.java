@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
  * The Bloom filters of up to 64 segments on the disk, side by side: each segment has one bit of
  * every word. So two reads tell which of them all could have a key, and a window of hours does not
  * cost a search of each.
+ *
+ * <p>It may name a segment in vain, but never leaves one out. Gaps and states are not read through
+ * it.
  */
 final class SegmentFilter {
   /** Only so many first bits of a key count, since a stored obligation may have no more. */

@@ -6,6 +6,9 @@ import obligo.model.Epochs;
  * An <b>outlook</b> is the forecast of every instance of one formula that has had certain matches,
  * and no gap. It is one word, and its epochs are counted from the instance's.
  *
+ * <p>It knows neither the trigger nor which node has answered. So it serves only rules with no
+ * glossary, which have no order, condition or bound event.
+ *
  * <pre>
  * | due 32 | 1 unused | slots that decide 13 | slots that are needed 13 | flags 5 |
  * </pre>

@@ -37,12 +37,14 @@ class GoldenProgressTest {
     var _ = filed.unknown.add(0, 17);
     var out = new ByteWriter();
     heard.write(out);
+    byte[] ofHeard = out.toByteArray();
     account.write(out);
     filed.write(out);
     GOLDEN.pin("cursors", out.toByteArray());
 
     var in = new ByteReader(out.toByteArray());
-    assertThat(Heard.read(in, new int[] {0}).cursor()).isEqualTo(cursor);
+    assertThat(Heard.read(new ByteReader(ofHeard), new int[] {0}).cursor()).isEqualTo(cursor);
+    in.skip(ofHeard.length);
     assertThat(Account.read(in)).isEqualTo(account);
     assertThat(FiledIndex.read(in, 0).unknown.in(0, 400)).isEqualTo(Map.of(0L, 17L));
   }

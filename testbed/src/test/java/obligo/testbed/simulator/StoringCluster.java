@@ -12,6 +12,7 @@ import obligo.backtest.VirtualMonitor;
 import obligo.backtest.VirtualTime;
 import obligo.engine.Tuning;
 import obligo.language.Amendment;
+import obligo.language.ChangeDetails;
 import obligo.language.RuleFile;
 import obligo.language.Rules;
 import obligo.model.Batch;
@@ -140,9 +141,13 @@ class StoringCluster implements Conditions {
   }
 
   void change(String rules, String... abandoned) {
+    change(ChangeDetails.NONE, rules, abandoned);
+  }
+
+  void change(ChangeDetails details, String rules, String... abandoned) {
     var base = cluster.rulebook(0).version(cluster.rulebook(0).version());
     var files = List.of(new RuleFile("rules.obl", EVENTS + rules));
     var change = Amendment.of(base.ruleSet(), files, NODES, List.of(abandoned));
-    cluster.amend(cluster.proposal(base, change), _ -> {});
+    cluster.amend(cluster.proposal(base, change.with(details)), _ -> {});
   }
 }

@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * That has copies, so a successor need not read days of the journal. The settler takes the batch
  * from there. The store is only an index of the journal: whatever it lacks, the settler still
  * finds.
+ *
+ * <p>An answer's gaps hold for its whole batch. Indexes differ only in epochs that the journal has
+ * dropped, so one index's gaps touch no row whose window was kept.
  */
 public final class EventHistory implements Answerer {
   /** Rows that the filter rules out cost about this much less than a read. */

@@ -20,6 +20,9 @@ import obligo.state.Row;
  * Adds up the stored events of some epochs for a batch that {@linkplain Obligations#takesTotals
  * takes totals}. A key's events are read once for all the rows that ask one question about it, and
  * the reading can be broken off after any epoch.
+ *
+ * <p>A total is dated by its last match. So it serves only a row whose one window is counted or
+ * summarized as a whole, as {@link RunningTotals#suitASettler} decides.
  */
 final class KeyTotals {
   /** So many tests cost about as much as to read one event. */

@@ -340,9 +340,13 @@ public final class DurableOwner {
       }
     }
     byRow.forEach((id, found) -> arrivingFor(id).matches.add(found));
-    asked.follow(news).forEach(tag -> arrivingFor(tag.instance()).isNewlyIncluded = true);
+    Frontier told = asked.heard().cursor().through();
+    List<Lasting.Tag> included = asked.follow(news);
+    included.forEach(tag -> arrivingFor(tag.instance()).isNewlyIncluded = true);
     for (Gap gap : news.answers().gaps()) {
-      if (asked.heard().add(gap)) {
+      if (included.isEmpty()
+          ? asked.heard().add(gap)
+          : asked.heard().add(gap, included.getFirst().instance(), told)) {
         review.request();
       }
     }

@@ -6,8 +6,10 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import obligo.engine.durable.rows.GapRanges;
 import obligo.engine.durable.rows.InstanceKeys;
 import obligo.formats.ByteReader;
@@ -37,6 +39,12 @@ public final class Heard {
 
   private final int[] nodes;
   private final Map<Integer, GapRanges> gaps = new TreeMap<>();
+
+  /**
+   * By the first row that they hold for, the further gaps that a search of the past has found. A
+   * journal may have dropped such epochs only after it had answered the earlier rows for them.
+   */
+  private final NavigableMap<InstanceId, Map<Integer, GapRanges>> gapsOfLaterRows = new TreeMap<>();
 
   public Heard(int[] nodes, InstanceId first) {
     this.nodes = nodes;
@@ -143,23 +151,56 @@ public final class Heard {
         : Epochs.FOREVER;
   }
 
-  /** Returns whether any of it is new. */
+  /** Takes a gap that holds for all rows. Returns whether any of it is new. */
   public boolean add(Gap gap) {
+    return addTo(gaps, gap);
+  }
+
+  /**
+   * Takes a gap that came with the first answer for the rows from this one on. The rows before
+   * those had been told all their gaps through the frontier. Returns whether any of it is new.
+   */
+  boolean add(Gap gap, InstanceId firstRow, Frontier told) {
+    long last = Math.min(gap.to(), told.at(gap.node()));
+    var past = new Gap(gap.node(), gap.from(), last);
     boolean isNew =
-        gaps.computeIfAbsent(gap.node(), _ -> new GapRanges()).add(gap.from(), gap.to());
+        last < gap.to() && add(new Gap(gap.node(), Math.max(gap.from(), last + 1), gap.to()));
+    if (past.from() <= last && !gapsIn(firstRow, past.from(), last).contains(past)) {
+      isNew |= addTo(gapsOfLaterRows.computeIfAbsent(firstRow, _ -> new TreeMap<>()), past);
+    }
+    return isNew;
+  }
+
+  private boolean addTo(Map<Integer, GapRanges> byNode, Gap gap) {
+    boolean isNew = rangesOf(byNode, gap).add(gap.from(), gap.to());
     if (isNew) {
       forgetWhatWasWritten(); // A successor that was told of it again would begin no review.
     }
     return isNew;
   }
 
-  /** What lies of its gaps in a range of epochs. */
-  List<Gap> gapsIn(long from, long to) {
-    if (gaps.isEmpty() || to < from) {
+  private static GapRanges rangesOf(Map<Integer, GapRanges> byNode, Gap gap) {
+    return byNode.computeIfAbsent(gap.node(), _ -> new GapRanges());
+  }
+
+  /** What lies of a row's gaps in a range of epochs. */
+  List<Gap> gapsIn(InstanceId row, long from, long to) {
+    if (gapsOfLaterRows.isEmpty()) {
+      return within(gaps, from, to);
+    }
+    Map<Integer, GapRanges> joined = new TreeMap<>();
+    Stream.concat(Stream.of(gaps), gapsOfLaterRows.headMap(row, true).values().stream())
+        .flatMap(byNode -> within(byNode, from, to).stream())
+        .forEach(gap -> rangesOf(joined, gap).add(gap.from(), gap.to()));
+    return within(joined, from, to);
+  }
+
+  private static List<Gap> within(Map<Integer, GapRanges> byNode, long from, long to) {
+    if (byNode.isEmpty() || to < from) {
       return List.of();
     }
     List<Gap> within = new ArrayList<>();
-    gaps.forEach(
+    byNode.forEach(
         (node, ranges) ->
             ranges
                 .in(from, to)
@@ -190,15 +231,25 @@ public final class Heard {
     if (nodes.length == 1) {
       gaps.getOrDefault(nodes[0], new GapRanges()).write(out);
     } else {
-      out.writeVarint(gaps.size());
-      gaps.forEach(
-          (node, ranges) -> {
-            out.writeVarint(node);
-            ranges.write(out);
-          });
+      write(gaps, out);
     }
+    gapsOfLaterRows.forEach(
+        (firstRow, byNode) -> {
+          InstanceKeys.write(out, firstRow);
+          write(byNode, out);
+        });
   }
 
+  private static void write(Map<Integer, GapRanges> byNode, ByteWriter out) {
+    out.writeVarint(byNode.size());
+    byNode.forEach(
+        (node, ranges) -> {
+          out.writeVarint(node);
+          ranges.write(out);
+        });
+  }
+
+  /** Reads a row to its end. */
   public static Heard read(ByteReader in, int[] nodes) {
     var heard = new Heard(nodes, InstanceKeys.read(in));
     for (int left = in.readCount(); left > 0; left--) {
@@ -212,6 +263,13 @@ public final class Heard {
       heard.gaps.put(nodes.length == 1 ? nodes[0] : in.readInt(), GapRanges.read(in));
     }
     heard.gaps.values().removeIf(ranges -> ranges.in(0, Epochs.FOREVER).isEmpty());
+    while (in.hasMore()) {
+      Map<Integer, GapRanges> byNode = new TreeMap<>();
+      heard.gapsOfLaterRows.put(InstanceKeys.read(in), byNode);
+      for (int left = in.readCount(); left > 0; left--) {
+        byNode.put(in.readInt(), GapRanges.read(in));
+      }
+    }
     return heard;
   }
 }

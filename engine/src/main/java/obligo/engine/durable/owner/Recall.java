@@ -57,7 +57,7 @@ record Recall(DurableContext context, InstanceTable instances, AskedSources sour
       StoredInstance instance, Lookup lookup, Heard heard, int node, boolean isSilence) {
     long through = Math.min(instance.to(lookup), heard.through(instance.id).at(node));
     List<Span> gaps =
-        heard.gapsIn(instance.from(lookup), through).stream()
+        heard.gapsIn(instance.id, instance.from(lookup), through).stream()
             .filter(gap -> gap.node() == node && lookup.query() instanceof Query.Events)
             .map(gap -> new Span(gap.from(), gap.to()))
             .toList();

@@ -159,7 +159,8 @@ final class StoredFacts {
     for (Lookup lookup : row.lookups()) {
       long to = Math.min(row.to(lookup), lastChance);
       long from = Math.min(row.from(lookup), to);
-      if (sources.of(row, lookup).stream().anyMatch(it -> !it.heard().gapsIn(from, to).isEmpty())) {
+      if (sources.of(row, lookup).stream()
+          .anyMatch(it -> !it.heard().gapsIn(row.id, from, to).isEmpty())) {
         return true;
       }
     }
@@ -212,7 +213,7 @@ final class StoredFacts {
         ofKeepers.put(slot, List.of(place.getFirst().heard().through(row.id), own));
       }
       if (early == null) {
-        addGaps(lookup, slot, source.heard().gapsIn(row.from(lookup), to), own);
+        addGaps(lookup, slot, source.heard().gapsIn(row.id, row.from(lookup), to), own);
       }
       if (known.get(at).least() < to && !row.isSatisfied(lookup, lastChance)) {
         awaited.add(new Awaited(row, lookup, source, to));

@@ -18,7 +18,12 @@ import obligo.planner.Need;
 import obligo.protocol.Matches;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a stored instance's row small: it drops the matches that are spent, and adds up others. */
+/**
+ * Keeps a stored instance's row small: it drops the matches that are spent, and adds up others.
+ *
+ * <p>A dropped match reads as none, so a folded instance may be judged only by its residual. Only
+ * slots that are counted or summarized get totals, and each node keeps its own.
+ */
 final class StoredFolding {
   private record Match(int slot, int node, long epoch, int position) {}
 

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * The keys of the events that members have lately fed to a keeper. A new row whose key is not among
  * them has no match in those epochs, so nobody need be asked. For a row that has only a prefix,
  * they are the whole keys to ask about.
+ *
+ * <p>That holds only from {@link #firstKnown} on, and only for events. Earlier epochs, and all
+ * states, are asked about.
  */
 public final class RecentKeys {
   /** Keys are forgotten a generation at a time, and there are about so many. */
