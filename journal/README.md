@@ -12,6 +12,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Parsing rules in every process](rule-parsing.md)
 - [Forecasts as signals, and residuals by folding](logic-forecasts.md)
 - [Aggregates, order and bound events in the new core](logic-bound-events.md)
+- [Where knowledge is summarised](where-knowledge-is-summarised.md)
 - [Folding matches as they come](folding-matches-as-they-come.md)
 - [Trigger trees, and the choice of keys](planner-triggers-and-keys.md)
 

@@ -869,7 +869,7 @@ components:
         version: {type: integer, description: The newest.}
         versions:
           type: array
-          items: {type: object, required: [version, start, rules, abandoned], properties: {version: {type: integer}, start: {type: integer, format: int64}, rules: {type: integer}, abandoned: {$ref: "#/components/schemas/Names"}, late_rules: {$ref: "#/components/schemas/LateRules"}, states_from: {type: integer, format: int64, description: The epoch from which the states that it adds are followed.}, starts_now: {type: boolean}, made_at: {type: [string, "null"], format: date-time}, by: {type: [string, "null"]}, why: {type: [string, "null"]}}}
+          items: {type: object, required: [version, start, rules, abandoned], properties: {version: {type: integer}, start: {type: integer, format: int64}, rules: {type: integer}, abandoned: {$ref: "#/components/schemas/Names"}, late_rules: {$ref: "#/components/schemas/LateRules"}, states_from: {type: integer, format: int64, description: The epoch from which the states that it adds are followed.}, restatements_from: {type: integer, format: int64, description: The first epoch in which a restatement covers those states.}, starts_now: {type: boolean}, made_at: {type: [string, "null"], format: date-time}, by: {type: [string, "null"]}, why: {type: [string, "null"]}}}
 
     RuleChange:
       type: object
