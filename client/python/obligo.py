@@ -266,6 +266,7 @@ class WallClockWriter:
         self._waiting_bytes = 0
         self._latest = self._writer.until or _UNIX_EPOCH
         self._is_open = True
+        self._is_ending = False
         self._failure: Optional[BaseException] = None
         self._has_posted = False
         self._pid = os.getpid()
@@ -314,10 +315,13 @@ class WallClockWriter:
         `last` ends this name for good, so that the node stops waiting for it, and no gap is left.
         """
         if os.getpid() != self._pid:
-            raise _forked()
+            if last:
+                raise _forked()
+            return None
         with self._changed:
             if self._is_open:
                 self._add(b"", self._tick(), last)
+                self._is_ending = last
             self._is_open = False
             self._changed.notify_all()
         self._thread.join(min(self._writer._client._patience, threading.TIMEOUT_MAX))
@@ -325,6 +329,9 @@ class WallClockWriter:
             raise Unavailable("some records are not saved yet")
         if self._failure:
             raise self._failure
+        if last and not self._is_ending:
+            self._save(b"", self._tick(), last)
+            self._is_ending = True
         return self._writer.until
 
     def _tick(self) -> datetime.datetime:

@@ -139,6 +139,7 @@ public final class Ledger implements AutoCloseable {
   private volatile @Nullable Encoded lastEmptyRestate;
   private @Nullable RuntimeException failure;
   private boolean failureThrown;
+  private volatile @Nullable Thread deliverer;
 
   /** How many batches still go in a request each, so as to find the one that is over a limit. */
   private int sendSingly;
@@ -290,7 +291,10 @@ public final class Ledger implements AutoCloseable {
 
   /** Waits while the buffer is overfull. If the ledger has stopped, the next batch will say why. */
   synchronized void awaitRoom() {
-    while (failure == null && backlog.waitingBytes() > options.bufferBytes()) {
+    // What is chained to a future runs on the one thread that makes room.
+    while (failure == null
+        && !Thread.currentThread().equals(deliverer)
+        && backlog.waitingBytes() > options.bufferBytes()) {
       try {
         wait();
       } catch (InterruptedException e) {
@@ -408,6 +412,7 @@ public final class Ledger implements AutoCloseable {
   }
 
   private void deliverAll() {
+    deliverer = Thread.currentThread();
     try {
       while (true) {
         List<Entry> entries;

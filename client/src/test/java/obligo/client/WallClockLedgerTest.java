@@ -77,6 +77,18 @@ class WallClockLedgerTest {
   }
 
   @Test
+  void whatIsChainedToAFutureMayRecordThoughTheBufferIsFull() {
+    var options = Ledger.Options.DEFAULT.withBufferBytes(1);
+    try (var ledger = startAt(-1, Ledger.open(StubProcess.endpoints(node), "r0", options))) {
+      nowMillis = 50;
+      var chained = ledger.record(paid(50)).thenRun(() -> recordAt(ledger, 150));
+      tickAt(ledger, 100);
+      chained.orTimeout(20, TimeUnit.SECONDS).join();
+    }
+    assertThat(saved()).containsExactly("0 SEAL [50]", "1 GAP [150]");
+  }
+
+  @Test
   void aRefusalComesOutOfATryWithResourcesAsItself() {
     assertThatThrownBy(
             () -> {

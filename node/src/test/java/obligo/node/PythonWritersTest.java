@@ -270,6 +270,26 @@ class PythonWritersTest {
   }
 
   @Test
+  void aWriterThatHasClosedCanStillEndAndAForkMayCloseItsCopy() throws IOException {
+    String program =
+        """
+        import os, sys, warnings
+        warnings.simplefilter("ignore")
+        with obligo.WallClockWriter(client, "a", "w", heartbeat=100) as writer:
+            sys.stdout.flush()
+            if not os.fork():
+                print(writer.close(), flush=True)
+                os._exit(0)
+            os.wait()
+        save = Process.do_POST
+        Process.do_POST = lambda self: (print("last=true" in self.path), save(self))
+        writer.close(last=True), writer.close(last=True)
+        """;
+    assertThat(PythonClientTest.outputOf(NODE + program))
+        .containsExactly("1 0 False", "None", "2 0 False", "True", "3 0 False");
+  }
+
+  @Test
   void aWriterCanCloseForGood() throws IOException {
     String program =
         """
