@@ -17,14 +17,19 @@ Producers send records that fit both settings while `apply` runs, so any moment 
 
 | the former settings | the later ones | it gives |
 | --- | --- | --- |
-| cannot read it | | what the later ones do. A change may be made to mend a halt |
-| can | cannot, or pass it over | what the former ones do |
-| can | make events, and Kafka's timestamp is after the change | those events |
-| make events | make events | the former's |
+| find a flaw | make events | those. A change may be made to mend a halt |
+| find a flaw | pass it over | a gap, unless Kafka's timestamp is after the change |
+| make events | find a flaw, or pass it over | the former's |
+| pass it over | find a flaw | that flaw, if Kafka's timestamp is after the change |
+| make events | make the same, but for optional fields | those with more fields |
+| make events | make others | a gap, with those of the side of Kafka's timestamp |
+| pass it over | make events, and Kafka's timestamp is after the change | those |
 | pass it over | make events of a type that is new to the source | nothing. `Widenings` keeps rules from reading that type before the change |
-| pass it over | make events of a known type | those events, and a gap in their epoch |
+| pass it over | make events of a known type | those, and a gap in their epoch |
 
 In the last row, either the record was passed over in its time, or a lagging producer gave Kafka the record's own time. Nothing tells which.
+
+**The second guess was too simple as well.** The former's events always won, and so did any reading without a flaw. A model that attacked that [found false verdicts](bugs/a-former-reading-dropped-fields-and-flaws.md).
 
 **Lateness.** A backlog that was promised a longer lateness would need more open epochs than the node now has room for. So it ends as a gap, up to the change.
 

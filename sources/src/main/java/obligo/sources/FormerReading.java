@@ -2,8 +2,13 @@ package obligo.sources;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import obligo.model.BadInput;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a topic's messages from before a change of its source by the settings of their time. A node
@@ -15,9 +20,9 @@ import obligo.model.BadInput;
  * @param json reads by the settings before the change, and by earlier ones in turn
  * @param untilMs when the change was made
  */
-record FormerReading(RecordJson json, Source.Shape shape, long untilMs) {
+record FormerReading(RecordJson json, RecordMaker maker, long untilMs) {
   private static final String UNCLEAR =
-      "it is from before a change of the source, and only the later settings make an event of it";
+      "it is from before a change of the source, and the two settings read it differently";
 
   /** What a message gives, where {@code later} reads it by the settings after the change. */
   List<SourceRecord> read(
@@ -26,53 +31,92 @@ record FormerReading(RecordJson json, Source.Shape shape, long untilMs) {
     try {
       byLater = later.get();
     } catch (BadInput flaw) {
-      List<SourceRecord> byFormer = goodAndOfItsTime(message, nowMs);
-      if (byFormer.isEmpty()) {
-        throw flaw;
-      }
-      return byFormer;
+      return inPlaceOfAFlaw(message, nowMs).orElseThrow(() -> flaw);
     }
     SourceRecord first = byLater.getFirst();
-    if (first.flaw() == null && timeMs(first, message) >= untilMs) {
+    if (first.flaw() != null) {
+      return inPlaceOfAFlaw(message, nowMs).orElse(byLater);
+    } else if (timeMs(first, message) >= untilMs) {
       return byLater;
     }
-    List<SourceRecord> byFormer = goodAndOfItsTime(message, nowMs);
-    return byFormer.isEmpty() ? byLater : choose(byFormer, byLater, message);
+    List<SourceRecord> byFormer = orBad(message, first, nowMs);
+    if (byFormer.getFirst().flaw() != null) {
+      // The change may be to mend this. But to pass a bad record over would hide it.
+      return first.matters() || isWrittenLater(message) ? byLater : byFormer;
+    } else if (timeMs(byFormer.getFirst(), message) >= untilMs) {
+      return byLater;
+    }
+    return first.matters() ? choose(byFormer, byLater, message) : byFormer;
   }
 
+  /** Empty if the flaw that the later settings have found stands. */
+  private Optional<List<SourceRecord>> inPlaceOfAFlaw(TopicPost.Message message, long nowMs) {
+    List<SourceRecord> byFormer =
+        orBad(message, SourceRecord.nothingAt(SourceRecord.NO_TIME), nowMs);
+    SourceRecord first = byFormer.getFirst();
+    boolean isOfItsTime = first.flaw() == null && timeMs(first, message) < untilMs;
+    return Optional.of(byFormer)
+        .filter(_ -> isOfItsTime && (first.matters() || !isWrittenLater(message)));
+  }
+
+  /** Both readings are good and are from before the change, and the later one makes events. */
   private List<SourceRecord> choose(
       List<SourceRecord> byFormer, List<SourceRecord> byLater, TopicPost.Message message) {
-    SourceRecord first = byLater.getFirst();
-    if (first.flaw() != null || !first.matters()) {
-      return byFormer;
-    } else if (message.timestampMs() >= untilMs) {
+    boolean hadEvents = byFormer.getFirst().matters();
+    List<SourceRecord> ofOldTypes = byLater.stream().filter(this::hadItsType).toList();
+    if (hadEvents ? haveAllOf(ofOldTypes, byFormer) : isWrittenLater(message)) {
       return byLater;
-    } else if (byFormer.getFirst().matters() || byLater.stream().noneMatch(this::hadItsType)) {
+    } else if (hadEvents ? haveAllOf(byFormer, ofOldTypes) : ofOldTypes.isEmpty()) {
       // No rule reads a type that the change has brought from before its Widenings.
       return byFormer;
     }
-    // It was passed over in its time, or its producer lags and gives Kafka the records' own times.
-    List<SourceRecord> withAGap = new ArrayList<>(byLater);
+    // It was read otherwise in its time, or its producer had gone over to the new form.
+    List<SourceRecord> withAGap =
+        new ArrayList<>(hadEvents && !isWrittenLater(message) ? byFormer : byLater);
+    SourceRecord first = withAGap.getFirst();
     withAGap.add(SourceRecord.bad(UNCLEAR, first.timeNs(), null, first.node()));
     return withAGap;
   }
 
-  private boolean hadItsType(SourceRecord record) {
-    return !shape.isMapped()
-        || record.restates()
-        || shape.events().stream().anyMatch(entry -> entry.type().equals(record.type()));
+  /** Whether they are the same events, but for optional fields that the others lack. */
+  private boolean haveAllOf(List<SourceRecord> these, List<SourceRecord> others) {
+    return these.size() == others.size()
+        && IntStream.range(0, these.size()).allMatch(it -> hasAllOf(these.get(it), others.get(it)));
   }
 
-  /** Empty unless the former settings can read it, and find that it is from before the change. */
-  private List<SourceRecord> goodAndOfItsTime(TopicPost.Message message, long nowMs) {
+  private boolean hasAllOf(SourceRecord one, SourceRecord other) {
+    return one.timeNs() == other.timeNs()
+        && one.node() == other.node()
+        && one.restates() == other.restates()
+        && (Objects.equals(one.event(), other.event())
+            || includes(maker.membersOf(one), maker.membersOf(other)));
+  }
+
+  private static boolean includes(@Nullable Object value, @Nullable Object other) {
+    return value instanceof Map<?, ?> members && other instanceof Map<?, ?> others
+        ? others.entrySet().stream()
+            .allMatch(it -> includes(members.get(it.getKey()), it.getValue()))
+        : other == null || other.equals(value);
+  }
+
+  private boolean hadItsType(SourceRecord record) {
+    return !maker.shape().isMapped()
+        || record.restates()
+        || maker.shape().events().stream().anyMatch(entry -> entry.type().equals(record.type()));
+  }
+
+  /** The former settings halt no partition any more, so their flaw is a gap at the other's time. */
+  private List<SourceRecord> orBad(TopicPost.Message message, SourceRecord other, long nowMs) {
     try {
-      List<SourceRecord> records = json.read(message, nowMs);
-      SourceRecord first = records.getFirst();
-      return first.flaw() == null && timeMs(first, message) < untilMs ? records : List.of();
+      return json.read(message, nowMs);
     } catch (BadInput _) {
-      // The later settings decide then. They may have been applied to mend just this.
-      return List.of();
+      // The bad record says that, and its caller names the message.
+      return List.of(SourceRecord.bad(UNCLEAR, other.timeNs(), null, SourceRecord.NO_NODE));
     }
+  }
+
+  private boolean isWrittenLater(TopicPost.Message message) {
+    return message.timestampMs() >= untilMs;
   }
 
   private static long timeMs(SourceRecord record, TopicPost.Message message) {

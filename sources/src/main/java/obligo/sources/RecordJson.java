@@ -47,8 +47,8 @@ public final class RecordJson {
   public static RecordJson of(SourceSettings settings, Function<Source, RecordMaker> makers) {
     FormerReading former = null;
     for (SourceSettings.Former it : settings.former()) {
-      var json = new RecordJson(makers.apply(it.source()), former);
-      former = new FormerReading(json, it.source().shape(), it.untilMs());
+      RecordMaker maker = makers.apply(it.source());
+      former = new FormerReading(new RecordJson(maker, former), maker, it.untilMs());
     }
     return new RecordJson(makers.apply(settings.source()), former);
   }

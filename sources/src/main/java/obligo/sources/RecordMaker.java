@@ -51,6 +51,7 @@ public final class RecordMaker {
 
   private final Source source;
   private final Topology topology;
+  private final Schema schema;
   private final EventJson events;
   private final Timestamps timestamps;
   private final BatchBytes codec;
@@ -81,6 +82,7 @@ public final class RecordMaker {
     this.areFieldsNoted = areFieldsNoted;
     this.source = source;
     this.topology = vocabulary.topology();
+    this.schema = vocabulary.schema();
     this.events = new EventJson(vocabulary);
     this.timestamps = new Timestamps(source.shape().unit(), source.shape().zone());
     this.codec = BatchBytes.stored(first);
@@ -123,6 +125,14 @@ public final class RecordMaker {
 
   boolean mayNeedAnId(@Nullable String type) {
     return type == null || spellings.containsKey(type);
+  }
+
+  /** The members of a record's event, or none. */
+  Map<String, Object> membersOf(SourceRecord record) {
+    Event stored = record.event();
+    return stored == null
+        ? Map.of()
+        : events.members(new AddedTypes(() -> schema).numbered(stored));
   }
 
   EventJson events() {

@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import obligo.formats.Json;
 import obligo.formats.Vocabulary;
+import obligo.language.Rules;
 import obligo.model.BadInput;
 import obligo.sources.SourceSettings.Former;
 import org.junit.jupiter.api.Test;
@@ -56,6 +59,56 @@ class FormerReadingTest {
     assertThatThrownBy(() -> read(json, "a", "ts", 15, 15)).isInstanceOf(BadInput.class);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'new': 7            | [{n=1, fee=7}]
+          'old': 7            | [{n=1, fee=7}]
+          'old': 7, 'new': 7  | [{n=1, fee=7}]
+          'old': 7, 'new': 8  | [{n=1, fee=7}, gap]
+          """)
+  void ofTwoReadingsTheOneWithMoreFieldsCounts(String members, String gives) {
+    var rules = Rules.compile("event sale(n: int, fee: int?)", Shop.NODES);
+    var vocabulary = new Vocabulary(rules.schema(), Shop.NODES);
+    Function<Source, RecordMaker> makers =
+        it -> new RecordMaker(it, vocabulary, List.of(), rules.schema(), 7);
+    String text =
+        "{'sources': [{'from': 'kafka', 'at': 'till', 'properties': 'k.properties', "
+            + TOPIC
+            + "'time': '/ts', 'events': [{'type': 'sale', 'fields': {'n': '/n', 'fee': '/%s'}}]}]}";
+    Function<String, Source> withFeeAt =
+        it -> Sources.fromText(text.formatted(it).replace('\'', '"'), rules).all().getFirst();
+    Source source = withFeeAt.apply("new");
+    RecordJson json = RecordJson.of(settings(source, until(10, withFeeAt.apply("old"))), makers);
+
+    List<String> read = new ArrayList<>();
+    for (SourceRecord record : json.read(message(members + ", 'n': 1", "ts", 5, 5), at(60))) {
+      Map<String, Object> event = makers.apply(source).membersOf(record);
+      read.add(
+          record.flaw() != null
+              ? "gap"
+              : "{n=%s, fee=%s}".formatted(event.get("n"), event.get("fee")));
+    }
+    assertThat(read).hasToString(gives);
+  }
+
+  @Test
+  void aBadRecordIsNotPassedOverByTheOtherSettings() {
+    RecordJson json =
+        reader(mapped("/ts", SALE.formatted("b")), until(10, mapped("/ts", SALE.formatted("a"))));
+
+    assertThatThrownBy(() -> json.read(message("'b': 1, 'n': 'x'", "ts", 5, 25), at(60)))
+        .as("in the new form, from a producer that lags")
+        .isInstanceOf(BadInput.class);
+    assertThat(json.read(message("'a': 1, 'n': 'x'", "ts", 5, 5), at(60)))
+        .as("in the old form, in a backlog")
+        .singleElement()
+        .matches(it -> it.flaw() != null && it.timeMs() == at(5));
+  }
+
   @Test
   void aBacklogIsAGapOnlyIfItWasPromisedALongerLateness() {
     String plain = "'topic': 't', 'time': '/ts', 'lateness': '%ds'";
@@ -89,13 +142,21 @@ class FormerReadingTest {
   private static RecordJson reader(Source source, Former... former) {
     var vocabulary = new Vocabulary(Shop.RULES.schema(), Shop.NODES);
     return RecordJson.of(
-        new SourceSettings(source, Json.parse("{}"), 3, 3, 3, 0, Map.of(), List.of(former)),
+        settings(source, former),
         it -> new RecordMaker(it, vocabulary, Shop.RULES.states(), Shop.RULES.schema(), 7));
   }
 
+  private static SourceSettings settings(Source source, Former... former) {
+    return new SourceSettings(source, Json.parse("{}"), 3, 3, 3, 0, Map.of(), List.of(former));
+  }
+
+  private static TopicPost.Message message(String members, String time, int timeS, int writtenS) {
+    String text = "{%s, '%s': %d}".formatted(members, time, at(timeS)).replace('\'', '"');
+    return new TopicPost.Message(0, 0, at(writtenS), false, text.getBytes(UTF_8));
+  }
+
   private static String read(RecordJson json, String member, String time, int timeS, int writtenS) {
-    String text = "{\"%s\": 1, \"n\": 1, \"%s\": %d}".formatted(member, time, at(timeS));
-    var message = new TopicPost.Message(0, 0, at(writtenS), false, text.getBytes(UTF_8));
+    var message = message("'%s': 1, 'n': 1".formatted(member), time, timeS, writtenS);
     return json.read(message, at(60)).stream()
         .map(it -> it.flaw() != null ? "gap" : it.matters() ? it.type() : "nothing")
         .collect(Collectors.joining(" "));
