@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import obligo.golden.KnownBug;
 import obligo.language.Amendment;
 import obligo.language.ChangeDetails;
 import obligo.language.RuleSet;
@@ -127,6 +128,18 @@ class SourceChangeTest {
     assertThat(apply(source.formatted(after), NODES, "c")).hasSize(1);
     assertThat(history.at(0).orElseThrow().widenedBy())
         .isEqualTo(widens ? Map.of("sale", history.rulebook().id()) : Map.of());
+  }
+
+  @Test
+  @KnownBug(value = "later-assumptions", fails = "for its older messages")
+  void aTopicKeepsHowLongItKnewRepeatsBeforeThatWasShortened() throws IOException {
+    begin(FIRST.replace("'2s'", "'2s', 'id': '/n', 'repeats_within': '10m'"));
+
+    var _ = apply(FIRST.replace("'2s'", "'2s', 'id': '/n', 'repeats_within': '1m'"), NODES, "c");
+
+    assertThat(history.at(2).orElseThrow().former())
+        .as("the settings for its older messages")
+        .isNotEmpty();
   }
 
   @Test
