@@ -93,7 +93,7 @@ record FormerReading(RecordJson json, RecordMaker maker, long untilMs) {
   }
 
   private static boolean includes(@Nullable Object value, @Nullable Object other) {
-    return value instanceof Map<?, ?> members && other instanceof Map<?, ?> others
+    return (value instanceof Map<?, ?> members && other instanceof Map<?, ?> others)
         ? others.entrySet().stream()
             .allMatch(it -> includes(members.get(it.getKey()), it.getValue()))
         : other == null || other.equals(value);
