@@ -29,8 +29,8 @@ class CrossedTest {
   }
 
   @Test
-  @KnownBug(value = "no room", fails = "NO_VERDICT_WAITS_FOR_THE_CLOSE", race = true)
-  void instancesThatHadNoRoomGetTheirVerdictsWhileTheLedgersPause() {
+  @KnownBug(value = "full router", fails = "NO_VERDICT_WAITS_FOR_THE_CLOSE", race = true)
+  void questionsThatARouterHadNoRoomForAreAnsweredWhileTheLedgersPause() {
     Scenario scenario = Crossing.of(7_002_544).scenario();
 
     assertThat(Simulation.run(scenario, new Patience(60_000, 0)).violations()).isEmpty();
