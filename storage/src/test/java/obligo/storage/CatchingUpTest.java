@@ -108,6 +108,23 @@ class CatchingUpTest {
   }
 
   @Test
+  void aSeatThatHasFailedToAnswerIsNotAskedFirstAgain() {
+    start(Partitions.cluster(root), settings -> settings);
+    leaveBehind(20);
+    var unanswered = new AtomicInteger();
+    cluster.beforeCall =
+        (from, to, call) ->
+            from == 2 && to == 0 && call == Call.CHUNK && unanswered.incrementAndGet() > 0
+                ? CompletableFuture.failedFuture(new IOException("it is frozen"))
+                : CompletableFuture.completedFuture(null);
+
+    cluster.revive(2);
+
+    assertHolds(cluster.at(2), 0, end);
+    assertThat(unanswered).hasValueLessThan(10);
+  }
+
+  @Test
   void aSnapshotComesWholeThoughItIsReplacedBetweenItsParts() {
     start(Partitions.withStateOf(root, 3 << 19), settings -> settings);
     leaveBehind(10);

@@ -117,6 +117,10 @@ public final class Fetcher {
           resume(seat, call, name, draft);
           if (isIntact.test(draft)) {
             IncomingFolder.finish(copy);
+            if (!haveAllAnswered) {
+              // The other may be frozen, and would cost a whole timeout for every file.
+              prefer(seat);
+            }
             return;
           }
           Files.delete(draft);
