@@ -31,7 +31,7 @@ class MetricsTest {
 
   /** In PromQL, what is left of the words once labels, ranges, functions and operators are gone. */
   private static final Pattern NOT_A_METRIC =
-      Pattern.compile("\\{.*?}|\\[.*?]|\\w+ (by|on) \\(.*?\\)|\\w+\\(|\\b(or|unless)\\b");
+      Pattern.compile("\\{.*?}|\\[.*?]|\\w+ (by|on) \\(.*?\\)|\\w+\\(|\\b(and|or|unless)\\b");
 
   private final List<String> scrapes = new ArrayList<>();
   private final JsonNode rules = new YAMLMapper().readTree(OPS.resolve("prometheus-rules.yml"));
@@ -39,31 +39,27 @@ class MetricsTest {
       new JsonMapper().readTree(OPS.resolve("grafana.json")).findValuesAsString("expr");
 
   @BeforeAll
-  void scrape(@TempDir Path folder) throws IOException {
+  void scrape(@TempDir Path folder, @TempDir Path other) throws IOException {
     try (LocalServers cluster = Scene.start(folder)) {
       cluster.post("a", "{'node':'a','epoch':500}");
       for (var process : cluster.deployment().processes()) {
         scrapes.add(cluster.get(process.name(), "/metrics").body());
       }
     }
+    String source = "{'from': 'http', 'at': 'a', 'time': 'arrival'}";
+    try (var cluster = LocalServers.withSources(other, source).startAll()) {
+      Await.until(
+          "a source has samples",
+          () -> cluster.get("a", "/metrics").body().contains("\nobligo_source_"));
+      scrapes.add(cluster.get("a", "/metrics").body());
+    }
   }
 
   @Test
-  void theDashboardAndTheRulesNameOnlyMetricsThatExist(@TempDir Path folder) throws IOException {
+  void theDashboardAndTheRulesNameOnlyMetricsThatExist() {
     List<String> existing = new ArrayList<>(List.of("up"));
     existing.addAll(rules.findValuesAsString("record"));
     samples().forEach(sample -> existing.add(sample.replaceAll("[{ ].*", "")));
-    String source = "{'from': 'http', 'at': 'a', 'time': 'arrival'}";
-    try (var cluster = LocalServers.withSources(folder, source).startAll()) {
-      Await.until(
-          "a source has samples",
-          () ->
-              existing.addAll(
-                  matches(
-                          Pattern.compile("(?m)^obligo_source_\\w+"),
-                          cluster.get("a", "/metrics").body())
-                      .toList()));
-    }
 
     assertThat(queries().flatMap(MetricsTest::metricsIn).distinct())
         .hasSizeGreaterThan(15)
