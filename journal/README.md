@@ -35,6 +35,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Signs of loss](signs-of-loss.md)
 - [Who is locked out?](who-is-locked-out.md)
 - [A hole across a hold](a-hole-across-a-hold.md)
+- [Unsafe defaults](unsafe-defaults.md)
 - [Attacking late matches, dropped posts and topics](attacking-late-matches-and-signs-of-loss.md)
 - [Limits at ingest, and bounded evidence](limits-at-ingest.md)
 - [One ledger's clock, and the first epoch](one-ledgers-clock.md)
