@@ -32,7 +32,7 @@ final class LeaderCalls implements AutoCloseable {
         .map(it -> view.listed().get(it.leadership().leader()));
   }
 
-  /** Empty if the broker does not answer, which the next description of the topic reports. */
+  /** Empty if the broker does not answer. */
   Optional<AbstractResponse> ask(Node broker, AbstractRequest.Builder<?> request) {
     try {
       if (!NetworkClientUtils.awaitReady(client, broker, Time.SYSTEM, patienceMs)) {
@@ -43,6 +43,7 @@ final class LeaderCalls implements AutoCloseable {
       return Optional.of(
           NetworkClientUtils.sendAndReceive(client, call, Time.SYSTEM).responseBody());
     } catch (IOException _) {
+      // The next description of the topic reports a broker that does not answer.
       return Optional.empty();
     }
   }
