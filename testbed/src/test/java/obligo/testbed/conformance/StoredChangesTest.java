@@ -88,7 +88,9 @@ class StoredChangesTest {
     "level-10/grown, false",
     "level-10/grown, true",
     "level-11/grown, false",
-    "level-11/grown, true"
+    "level-11/grown, true",
+    "level-12/grown, false",
+    "level-12/grown, true"
   })
   @TakesMinutes
   void storedStepsGoOnWithAnAddedFieldAndNode(String sample, boolean fromBackup) throws Exception {
@@ -162,7 +164,8 @@ class StoredChangesTest {
         "level-8/lost-site",
         "level-9/lost-site",
         "level-10/lost-site",
-        "level-11/lost-site"
+        "level-11/lost-site",
+        "level-12/lost-site"
       })
   @TakesMinutes
   void theOtherSitesGoOnWithoutALostOne(String sample) throws Exception {
@@ -195,7 +198,8 @@ class StoredChangesTest {
         "level-8/lost-site",
         "level-9/lost-site",
         "level-10/lost-site",
-        "level-11/lost-site"
+        "level-11/lost-site",
+        "level-12/lost-site"
       })
   @TakesMinutes
   void aBackupFromBeforeTheLossBringsEverySiteBack(String sample) throws Exception {

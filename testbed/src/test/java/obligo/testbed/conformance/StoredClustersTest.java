@@ -60,7 +60,9 @@ class StoredClustersTest {
     "level-10/replicated, replicated",
     "level-10/stored, replicated",
     "level-11/replicated, replicated",
-    "level-11/stored, replicated"
+    "level-11/stored, replicated",
+    "level-12/replicated, replicated",
+    "level-12/stored, replicated"
   })
   @TakesMinutes
   void aClusterThatAReleaseWroteGoesOnToTheRightVerdicts(String name, String journal)

@@ -90,7 +90,8 @@ class StoredSourcesTest {
         "level-8/sources",
         "level-9/sources",
         "level-10/sources",
-        "level-11/sources"
+        "level-11/sources",
+        "level-12/sources"
       })
   void sourcesAndASinkGoOnFromWhereAReleaseLeftThem(String sample, @TempDir Path kafka)
       throws Exception {
