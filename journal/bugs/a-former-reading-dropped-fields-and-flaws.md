@@ -12,6 +12,4 @@ Found by a model that attacked that fix. Neither was in a release.
 
 **Cost.** Messages that the two settings read differently, as after a change of `zone`, are gaps when they are read after the change. After a restore, an event can have an optional field that it first lacked.
 
-## Still open
-
-(`later-assumptions`.) The same model showed that a restore reads old messages by a later `ticks` or `repeats_within`. A hole that had been a gap was then excused, and ten `undecided` became `broken`. `max_outage` and `idle` should do the same. These settings are not part of decoding, and their changes leave no gap. A gap up to each such change would be safe, but would also hit a node with no backlog. Holes and ids would have to ask for the settings of a message's time, and that is not built.
+The same model showed that a restore [went by a later `ticks` or `repeats_within`](kafka-3-later-assumptions.md).

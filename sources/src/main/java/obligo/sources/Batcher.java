@@ -79,7 +79,7 @@ public final class Batcher {
     this.times = context.source().times();
     this.codec = BatchBytes.stored(context.first());
     this.open = new OpenEpochs(context.journal(), context::roomForEvents);
-    this.ids = new RecentIds(context.source().timing().repeatsWithinMs());
+    this.ids = new RecentIds(new SettingsByTime(context)::repeatsWithinMs);
     this.earlier = new EarlierRecords(ids, context.journal());
     this.knownTypes = new KnownTypes(context.first().types().size());
     this.nextEpoch = nextEpoch;

@@ -36,13 +36,16 @@ record FormerReading(RecordJson json, RecordMaker maker, long untilMs) {
     SourceRecord first = byLater.getFirst();
     if (first.flaw() != null) {
       return inPlaceOfAFlaw(message, nowMs).orElse(byLater);
-    } else if (timeMs(first, message) >= untilMs) {
+    }
+    // Settings such as the zone move a record's time, so the later ones alone cannot say that.
+    boolean seemsLater = timeMs(first, message) >= untilMs;
+    if (seemsLater && isWrittenLater(message)) {
       return byLater;
     }
     List<SourceRecord> byFormer = orBad(message, first, nowMs);
     if (byFormer.getFirst().flaw() != null) {
       // The change may be to mend this. But to pass a bad record over would hide it.
-      return first.matters() || isWrittenLater(message) ? byLater : byFormer;
+      return first.matters() || seemsLater || isWrittenLater(message) ? byLater : byFormer;
     } else if (timeMs(byFormer.getFirst(), message) >= untilMs) {
       return byLater;
     }

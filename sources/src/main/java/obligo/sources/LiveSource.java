@@ -95,6 +95,7 @@ public final class LiveSource {
   public record Seal(long keepFromStampMs, byte[] position) {}
 
   private final SourceState state;
+  private final SettingsByTime settings;
   private final Batcher batcher;
   private final WriterPolicy writers;
   private final Sealer sealer;
@@ -104,6 +105,7 @@ public final class LiveSource {
   /** Next come {@link #restore} for each entry that the journal keeps, and then {@link #begin}. */
   public LiveSource(SourceContext context, long nextEpoch) {
     state = new SourceState(context, nextEpoch);
+    settings = new SettingsByTime(context);
     batcher = state.batcher;
     writers = WriterPolicy.of(state);
     sealer = new Sealer(state, writers);
@@ -404,7 +406,9 @@ public final class LiveSource {
   public void noteWidenings(Collection<Long> versionIds, List<SourceSettings.Former> former) {
     long fromEpoch = batcher.firstEmptyEpoch();
     for (SourceSettings.Former it : former) {
-      fromEpoch = Math.max(fromEpoch, state.source.times().epochAt(it.untilMs()) + 1);
+      if (it.leftAGap()) {
+        fromEpoch = Math.max(fromEpoch, state.source.times().epochAt(it.untilMs()) + 1);
+      }
     }
     state.widenings.note(versionIds, fromEpoch);
   }
@@ -590,6 +594,10 @@ public final class LiveSource {
 
   SourceContext context() {
     return state.context;
+  }
+
+  SettingsByTime settings() {
+    return settings;
   }
 
   FirstWatch firstWatch() {

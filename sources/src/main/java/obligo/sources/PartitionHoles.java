@@ -2,6 +2,8 @@ package obligo.sources;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import obligo.sources.SettingsByTime.Period;
 
 /**
  * Follows one partition's {@link Rhythm} through some more of its times. A producer sends its
@@ -10,7 +12,7 @@ import java.util.List;
  * any unusual pause among those casts doubt.
  *
  * <p>A producer that was idle looks just like one that dropped its records, however often that
- * recurs. So only the source's settings excuse a hole, and none does if the brokers have failed.
+ * recurs. So only the settings of its time excuse a hole, and none does if the brokers have failed.
  */
 final class PartitionHoles {
   /** Times that are closer make one step, so that a burst does not wipe out the usual pause. */
@@ -20,13 +22,11 @@ final class PartitionHoles {
   private static final long THREE_TICKS_MS = 3000;
 
   private final Offsets offsets;
-  private final long safeMs;
   private final long latenessMs;
   private final LostTimes.Span overdue;
   private final List<LostTimes.Span> found = new ArrayList<>();
-  private final Source.Kafka kafka;
+  private final SettingsByTime settings;
   private final long beginningMs;
-  private final long keptMs;
   private Rhythm rhythm;
   private int leaderEpoch;
   private long electedMs;
@@ -34,14 +34,12 @@ final class PartitionHoles {
   /** See {@link #electedMs}. */
   PartitionHoles(LiveSource live, int partition, LostTimes.Span overdue, long electedMs) {
     Source source = live.context().source();
-    kafka = source.requireKafka();
+    settings = live.settings();
     offsets = live.offsets();
     this.overdue = overdue;
     this.electedMs = electedMs;
     rhythm = offsets.of(partition).rhythm();
     leaderEpoch = offsets.of(partition).leaderEpoch();
-    safeMs = kafka.surelyKeptMs() > 0 ? kafka.surelyKeptMs() : THREE_TICKS_MS;
-    keptMs = kafka.maxOutageMs() + source.timing().retryMs();
     latenessMs = live.latenessMs();
     beginningMs = source.times().startMs(live.context().firstEpoch());
   }
@@ -65,7 +63,9 @@ final class PartitionHoles {
     long pauseMs = timeMs - rhythm.reachedMs();
     if (pauseMs >= SHORTEST_STEP_MS) {
       // Were a pause that is only excused taken for ordinary, it would hide those of outages.
-      boolean isExtraordinary = isLong(pauseMs);
+      Source source = settings.at(rhythm.reachedMs());
+      boolean isExtraordinary = isLong(pauseMs, source);
+      long keptMs = source.requireKafka().maxOutageMs() + source.timing().retryMs();
       boolean wasSteady = rhythm.isSteady();
       boolean isLoss = rhythm.reachedMs() > 0 && leapsTo(timeMs);
       // Producers drop either the oldest of what they kept for the new leader, or the newest.
@@ -93,20 +93,41 @@ final class PartitionHoles {
 
   private boolean leapsTo(long timeMs) {
     long holeMs = timeMs - rhythm.reachedMs();
-    boolean isLoss = (isLong(holeMs) && !isExcused()) || skipsOverdueRecords(timeMs);
-    if (isLoss) {
-      // Records are out of order by up to the lateness, on either side.
-      found.add(new LostTimes.Span(rhythm.reachedMs() - latenessMs, timeMs + latenessMs));
-    }
+    Optional<LostTimes.Span> lost =
+        skipsOverdueRecords(timeMs)
+            ? Optional.of(new LostTimes.Span(rhythm.reachedMs(), timeMs))
+            : unexcusedBefore(timeMs);
+    // Records are out of order by up to the lateness, on either side.
+    lost.ifPresent(
+        it -> found.add(new LostTimes.Span(it.fromMs() - latenessMs, it.untilMs() + latenessMs)));
+    boolean isLoss = lost.isPresent();
     if (isLoss || holeMs > Math.min(rhythm.slackMs(), Rhythm.STEADY_AFTER_MS)) {
       rhythm = rhythm.withoutItsRun();
     }
     return isLoss;
   }
 
+  /** A change of settings within a hole excuses only its own side, and does not halve the hole. */
+  private Optional<LostTimes.Span> unexcusedBefore(long timeMs) {
+    List<Period> strict =
+        settings
+            .between(rhythm.reachedMs(), timeMs)
+            .filter(
+                it -> isLong(timeMs - rhythm.reachedMs(), it.source()) && !isExcused(it.source()))
+            .toList();
+    if (strict.isEmpty()) {
+      return Optional.empty();
+    }
+    long fromMs = Math.max(rhythm.reachedMs(), strict.getFirst().fromMs());
+    long untilMs = Math.min(timeMs, strict.getLast().untilMs());
+    return Optional.of(new LostTimes.Span(fromMs, untilMs))
+        .filter(_ -> strict.stream().anyMatch(it -> isLong(untilMs - fromMs, it.source())));
+  }
+
   /** In a partition that is not steady, any silence may hide some that were dropped. */
   private void doubtOverdueRecordsBefore(long timeMs) {
-    boolean hasTicks = kafka.ticks() == Source.Ticks.WRITTEN;
+    boolean hasTicks =
+        settings.at(rhythm.reachedMs()).requireKafka().ticks() == Source.Ticks.WRITTEN;
     if (timeMs - rhythm.reachedMs() > (hasTicks ? rhythm : Rhythm.NONE).slackMs()
         && touchesOverdueRecords(timeMs)) {
       found.add(
@@ -116,20 +137,23 @@ final class PartitionHoles {
     }
   }
 
-  private boolean isLong(long holeMs) {
-    return mustTick() ? holeMs > safeMs : rhythm.suggestsALoss(holeMs, safeMs);
+  private boolean isLong(long holeMs, Source source) {
+    Source.Kafka kafka = source.requireKafka();
+    long safeMs = kafka.surelyKeptMs() > 0 ? kafka.surelyKeptMs() : THREE_TICKS_MS;
+    return mustTick(kafka) ? holeMs > safeMs : rhythm.suggestsALoss(holeMs, safeMs);
   }
 
   /**
    * Then it need not have been steady, nor on time. What lies before the cluster does not count.
    */
-  private boolean mustTick() {
+  private boolean mustTick(Source.Kafka kafka) {
     return kafka.ticks() == Source.Ticks.WRITTEN
         && !kafka.cutsIdle()
         && rhythm.reachedMs() >= beginningMs;
   }
 
-  private boolean isExcused() {
+  private boolean isExcused(Source source) {
+    Source.Kafka kafka = source.requireKafka();
     return switch (kafka.ticks()) {
       case WRITTEN -> false;
       case NONE -> true;

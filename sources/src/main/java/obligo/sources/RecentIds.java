@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 
@@ -18,7 +19,7 @@ final class RecentIds {
 
   private static final int TABLES = 256;
 
-  private final long keptSeconds;
+  private final LongUnaryOperator keptMs;
   private final Table[] tables = new Table[TABLES];
   private final TreeMap<Long, Long> countBySecond = new TreeMap<>();
   private long size;
@@ -28,13 +29,15 @@ final class RecentIds {
    */
   private long second = 1;
 
+  private long oldestSecond = 1;
   private int lastTidied;
 
   @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
   private long prefetched;
 
-  RecentIds(long keptMs) {
-    keptSeconds = Math.ceilDiv(keptMs, 1000);
+  /** {@code keptMs} says how far back ids must be known at a stamp. */
+  RecentIds(LongUnaryOperator keptMs) {
+    this.keptMs = keptMs;
     Arrays.setAll(tables, _ -> new Table());
   }
 
@@ -44,17 +47,15 @@ final class RecentIds {
 
   /** The oldest stamp whose ids are still known. */
   long oldestStampMs() {
-    return (oldestSecond() - 1) * 1000;
-  }
-
-  private long oldestSecond() {
-    return Math.max(1, second - keptSeconds);
+    return (oldestSecond - 1) * 1000;
   }
 
   void advanceTo(long stampMs) {
     if (stampMs / 1000 + 1 > second) {
       second = stampMs / 1000 + 1;
-      while (!countBySecond.isEmpty() && countBySecond.firstKey() < oldestSecond()) {
+      long keptSeconds = Math.ceilDiv(keptMs.applyAsLong(stampMs), 1000);
+      oldestSecond = Math.max(oldestSecond, second - keptSeconds);
+      while (!countBySecond.isEmpty() && countBySecond.firstKey() < oldestSecond) {
         size -= countBySecond.pollFirstEntry().getValue();
       }
       // So a source that has gone quiet gives its memory back.
@@ -128,7 +129,7 @@ final class RecentIds {
   }
 
   private boolean isKept(long lowAndSecond) {
-    return (lowAndSecond & 0xffffffffL) >= oldestSecond();
+    return (lowAndSecond & 0xffffffffL) >= oldestSecond;
   }
 
   /** Open addressing. A slot is two words: an id's high bits, and its low bits with its second. */

@@ -47,8 +47,10 @@ public final class RecordJson {
   public static RecordJson of(SourceSettings settings, Function<Source, RecordMaker> makers) {
     FormerReading former = null;
     for (SourceSettings.Former it : settings.former()) {
-      RecordMaker maker = makers.apply(it.source());
-      former = new FormerReading(new RecordJson(maker, former), maker, it.untilMs());
+      if (it.leftAGap()) {
+        RecordMaker maker = makers.apply(it.source());
+        former = new FormerReading(new RecordJson(maker, former), maker, it.untilMs());
+      }
     }
     return new RecordJson(makers.apply(settings.source()), former);
   }

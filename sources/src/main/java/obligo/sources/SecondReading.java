@@ -13,7 +13,7 @@ import java.util.function.Supplier;
  * how far. A record with a judged time that lies beyond both is late, and is not passed over.
  */
 final class SecondReading {
-  private final Source source;
+  private final SettingsByTime settings;
   private final Frontiers frontiers;
   private final Bookmarks bookmarks;
   private final Supplier<List<Long>> ends;
@@ -33,11 +33,12 @@ final class SecondReading {
     SourceContext context = live.context();
     frontiers = live.frontiers();
     bookmarks = live.offsets().bookmarks;
-    source = context.source();
+    settings = live.settings();
+    Source source = context.source();
     cutsIdle = source.requireKafka().cutsIdle();
     beginningMs = source.times().startMs(context.firstEpoch());
     lostFromMs = source.times().startMs(firstUnjudgedEpoch);
-    readUntilMs = lostFromMs + source.timing().latenessMs();
+    readUntilMs = lostFromMs + settings.at(lostFromMs).timing().latenessMs();
   }
 
   /**
@@ -62,7 +63,7 @@ final class SecondReading {
 
   /** An idle partition is cut at the present, so what is written later comes after that cut. */
   long reachedMs(TopicPost.Message message, String partition) {
-    return cutsIdle
+    return settings.at(message.timestampMs()).requireKafka().cutsIdle()
         ? Math.max(message.timestampMs(), claimedBy(partition))
         : frontiers.writtenBy(partition);
   }
@@ -100,7 +101,7 @@ final class SecondReading {
   /** It keeps its id if a repeat could still follow. */
   private SourceRecord judged(SourceRecord record) {
     if (record.timeMs()
-        < lostFromMs - source.timing().repeatsWithinMs() - TopicSource.MOST_LEAD_MS) {
+        < lostFromMs - settings.repeatsWithinMs(lostFromMs) - TopicSource.MOST_LEAD_MS) {
       return SourceRecord.nothingAt(record.timeNs());
     }
     return new SourceRecord(

@@ -1,5 +1,6 @@
 package obligo.sources;
 
+import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import obligo.model.Schema;
@@ -11,6 +12,7 @@ import obligo.model.Schema;
  * @param first the schema that the cluster began with
  * @param newest the schema as far as the node has heard
  * @param roomBytes how much heap it may take now
+ * @param former see {@link SourceSettings#former}
  */
 public record SourceContext(
     Source source,
@@ -20,7 +22,21 @@ public record SourceContext(
     Supplier<Schema> newest,
     EpochLimits limits,
     SavedPosts journal,
-    LongSupplier roomBytes) {
+    LongSupplier roomBytes,
+    List<SourceSettings.Former> former) {
+
+  /** For a source that has never been changed. */
+  public SourceContext(
+      Source source,
+      long firstEpoch,
+      boolean expectsHistory,
+      Schema first,
+      Supplier<Schema> newest,
+      EpochLimits limits,
+      SavedPosts journal,
+      LongSupplier roomBytes) {
+    this(source, firstEpoch, expectsHistory, first, newest, limits, journal, roomBytes, List.of());
+  }
 
   /** Ids get most of the room, since they alone cannot wait in the journal. */
   long mostIds() {

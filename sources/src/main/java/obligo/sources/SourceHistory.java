@@ -124,8 +124,9 @@ public final class SourceHistory {
   private static List<SourceSettings.Former> formerAfter(
       SourceSettings old, int node, Rulebook.Version version) {
     List<SourceSettings.Former> all = new ArrayList<>(old.former());
-    if (old.source().isOfATopic() && version.details().sources().gaps().contains(node)) {
-      all.add(new SourceSettings.Former(old.source(), version.details().madeAtMs()));
+    if (old.source().isOfATopic()) {
+      boolean leftAGap = version.details().sources().gaps().contains(node);
+      all.add(new SourceSettings.Former(old.source(), version.details().madeAtMs(), leftAGap));
     }
     return List.copyOf(all);
   }

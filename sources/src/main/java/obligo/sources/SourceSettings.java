@@ -16,7 +16,7 @@ import obligo.formats.Json;
  * @param addedAtMs when the node was added, or 0 if the cluster began with it
  * @param widenedBy for a type, the id of the last version that made such events of records which it
  *     had passed over
- * @param former a topic's settings before each change that left a gap, oldest first
+ * @param former a topic's settings before each change, oldest first
  */
 public record SourceSettings(
     Source source,
@@ -27,8 +27,12 @@ public record SourceSettings(
     long addedAtMs,
     Map<String, Long> widenedBy,
     List<Former> former) {
-  /** Settings that a topic's messages were written for, until a change was made. */
-  public record Former(Source source, long untilMs) {}
+  /**
+   * Settings that a topic's messages were written for, until a change was made.
+   *
+   * @param leftAGap false if the next settings make the same events of each message
+   */
+  public record Former(Source source, long untilMs, boolean leftAGap) {}
 
   /**
    * What a node's journal says of the settings that it was last written by. So a leader that has

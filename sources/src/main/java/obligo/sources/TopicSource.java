@@ -511,7 +511,7 @@ public final class TopicSource {
               part.partition(),
               record,
               second.reachedMs(message, writer),
-              context.source().timing().latenessMs());
+              live.settings().at(record.timeMs()).timing().latenessMs());
         }
         unsavedMs = Math.max(unsavedMs, credible.of(i));
       }
@@ -616,12 +616,20 @@ public final class TopicSource {
      * further counts, and by the latest time at which it may have been written.
      */
     private OptionalLong endOfLossMs(boolean isIdle, long nowMs) {
-      Source.Timing timing = context.source().timing();
-      long latestMs = lastLossMs + timing.maxAheadMs();
+      SettingsByTime settings = live.settings();
+      long latestMs =
+          lastLossMs
+              + settings
+                  .since(reachedMs())
+                  .mapToLong(it -> it.timing().maxAheadMs())
+                  .max()
+                  .orElseThrow();
       for (int i = taken; i < read.records().size(); i++) {
         SourceRecord record = read.records().get(i);
         if (record.timeMs() > reachedMs()) {
-          long repeatedMs = record.timeMs() + (record.id() == null ? 0 : timing.repeatsWithinMs());
+          long repeatedMs =
+              record.timeMs()
+                  + (record.id() == null ? 0 : settings.repeatsWithinMs(record.timeMs()));
           long writtenMs =
               Math.min(nowMs, Math.max(repeatedMs, part.messages().get(i).timestampMs()));
           return OptionalLong.of(

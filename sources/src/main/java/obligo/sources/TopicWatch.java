@@ -1,6 +1,7 @@
 package obligo.sources;
 
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
@@ -76,7 +77,13 @@ final class TopicWatch {
     boolean hadTrouble = trouble.lasts();
     long byMs = nowMs - post.watchedForMs();
     long seenMs = answeredMs();
-    long keptFromMs = byMs - source.requireKafka().surelyKeptMs();
+    long keptFromMs =
+        byMs
+            - live.settings()
+                .since(seenMs)
+                .mapToLong(it -> it.requireKafka().surelyKeptMs())
+                .min()
+                .orElseThrow();
     LostTimes.Span overdue = overdue();
     boolean followsAnOutage = byMs - seenMs > TopicPost.MOST_MS_BETWEEN_ANSWERS;
     if (followsAnOutage) {
@@ -86,7 +93,8 @@ final class TopicWatch {
       boolean isSealed = overdue.untilMs() <= live.sealedUntilMs();
       overdue = new LostTimes.Span(isSealed ? seenMs : overdue.fromMs(), keptFromMs);
     }
-    Optional<LostTimes.Span> gap = trouble.noteAnswer(post.brokers(), source, byMs, nowMs);
+    Optional<LostTimes.Span> gap =
+        trouble.noteAnswer(post.brokers(), leastPatientInTheOutage(), byMs, nowMs);
     gap.ifPresent(it -> addGap(it, nowMs));
     if (!trouble.lasts() || gap.isPresent()) {
       seenMs = Math.min(post.answeredAfterMs(), nowMs);
@@ -107,6 +115,13 @@ final class TopicWatch {
             || (mayTakeNothing && Math.abs(nowMs - savedMs) >= SAVE_EVERY_MS);
     savedMs = isDue ? nowMs : savedMs;
     return isDue;
+  }
+
+  private Source leastPatientInTheOutage() {
+    return live.settings()
+        .since(offsets.trouble().sinceMs())
+        .min(Comparator.comparingLong(it -> it.requireKafka().maxOutageMs()))
+        .orElseThrow();
   }
 
   /** One that writes ticks meets a failed broker at once. Another does so with its next record. */
@@ -144,7 +159,8 @@ final class TopicWatch {
 
   /** A producer that was behind when an outage began may drop what it had kept from before. */
   private long earliestDropMs(LostTimes.Span outage, long nowMs) {
-    long keptMs = source.requireKafka().maxOutageMs() + source.timing().retryMs();
+    Source then = live.settings().at(outage.fromMs());
+    long keptMs = then.requireKafka().maxOutageMs() + then.timing().retryMs();
     long reachedMs = live.frontiers().reachedByAll(nowMs) - source.timing().latenessMs();
     return Math.clamp(reachedMs, outage.fromMs() - keptMs, outage.fromMs());
   }
@@ -179,7 +195,7 @@ final class TopicWatch {
 
   /** Whether the present time will end as a gap. */
   boolean isLosingTime() {
-    return offsets.trouble().lasts() && offsets.trouble().isAGap(source);
+    return offsets.trouble().lasts() && offsets.trouble().isAGap(leastPatientInTheOutage());
   }
 
   Optional<String> whyBehind() {

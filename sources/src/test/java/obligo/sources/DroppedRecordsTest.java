@@ -454,6 +454,76 @@ class DroppedRecordsTest {
     assertGapFrom100sTo(isAGap ? backMs : 0);
   }
 
+  /** Nothing is written from 100 s to 170 s, and the node reads that only after the change. */
+  @ParameterizedTest(name = "{0}, and from {1} s on {2}")
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'ticks': true       | 200 | 'ticks': false                | 170
+          'ticks': true       | 200 | 'ticks': true, 'idle': 'cut'  | 170
+          'max_outage': '50s' | 200 | 'max_outage': '5m'            | 170
+          'ticks': false      | 200 | 'ticks': true                 | 0
+          'max_outage': '5m'  | 200 | 'max_outage': '50s'           | 0
+          'ticks': true       | 130 | 'ticks': false                | 130
+          'ticks': true       | 101 | 'ticks': false                | 0
+          'max_outage': '50s' | 135 | 'max_outage': '60s'           | 170
+          """)
+  void aHoleIsJudgedByTheSettingsOfItsTime(String before, long changeS, String after, long gapS) {
+    begin(TOPIC + ", " + before);
+    readUntil(100_000, 1000);
+    writeTicks(170_000, 210_000);
+    node.runUntil(210_000);
+
+    node.applyAsOf(1000 * changeS, TOPIC + ", " + after);
+    readUntil(400_000, 1000);
+
+    assertGapFrom100sTo(1000 * gapS);
+  }
+
+  @Test
+  void soIsAnOutageOfTheBrokers() {
+    begin(CUT);
+    readUntil(100_000, 0);
+    failUntil(200_000, Trouble.UNWRITABLE);
+
+    node.applyAsOf(200_000, CUT + ", 'max_outage': '1h'");
+    failUntil(250_000, Trouble.UNWRITABLE);
+    readUntil(400_000, 0);
+
+    assertGapFrom100sTo(250_000);
+  }
+
+  /** A record is sent again after 150 s. The change is made at 600 s, before either is read. */
+  @ParameterizedTest(name = "within {0}, later {1}, first sent at {2} s")
+  @CsvSource({
+    "3m, 1m, 100, 1",
+    "3m, 1m, 590, 1",
+    "3m, 1m, 800, 2",
+    "1m, 3m, 100, 2",
+    "1m, 3m, 610, 1"
+  })
+  void anIdIsKeptForAsLongAsTheSettingsOfItsTimeSay(
+      String before, String after, long firstS, int events) {
+    String members = TOPIC + ", 'repeats_within': '%s'";
+    begin(members.formatted(before));
+    readUntil(70_000, 1000);
+    long firstMs = 1000 * firstS;
+    writeTicks(71_000, firstMs);
+    write(sale(1, firstMs));
+    writeTicks(firstMs, firstMs + 150_000);
+    write(sale(1, firstMs + 150_000));
+    writeTicks(firstMs + 150_000, 1_000_000);
+    node.runUntil(1_000_000);
+
+    node.applyAsOf(600_000, members.formatted(after));
+    readUntil(1_100_000, 1000);
+
+    assertThat(node.sealedUntilMs()).isGreaterThan(1_000_000);
+    assertThat(node.sealedEvents()).hasSize(events);
+  }
+
   /** The leader freezes at 100 s, and has a successor at 109 s. One producer goes on there. */
   @ParameterizedTest(name = "seen: {0}, with a failover: {1}")
   @CsvSource({"true, false", "true, true", "false, false", "false, true"})

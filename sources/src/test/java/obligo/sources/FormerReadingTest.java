@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -96,6 +99,21 @@ class FormerReadingTest {
   }
 
   @Test
+  void aLaterZoneDoesNotMoveAnOlderMessagePastTheChange() {
+    String zoned = "'topic': 't', 'lateness': '1s', 'time': '/ts', 'zone': '%s'";
+    RecordJson json =
+        reader(
+            Shop.source(zoned.formatted("America/Lima")),
+            until(10, Shop.source(zoned.formatted("UTC"))));
+    var local = LocalDateTime.ofInstant(Instant.ofEpochMilli(at(5)), ZoneOffset.UTC);
+    String text = "{'type': 'sale', 'n': 1, 'ts': '%s'}".formatted(local).replace('\'', '"');
+
+    var message = new TopicPost.Message(0, 0, at(5), false, text.getBytes(UTF_8));
+
+    assertThat(json.read(message, at(86_400))).extracting(SourceRecord::timeMs).containsOnly(at(5));
+  }
+
+  @Test
   void aBadRecordIsNotPassedOverByTheOtherSettings() {
     RecordJson json =
         reader(mapped("/ts", SALE.formatted("b")), until(10, mapped("/ts", SALE.formatted("a"))));
@@ -132,7 +150,7 @@ class FormerReadingTest {
   }
 
   private static Former until(int seconds, Source source) {
-    return new Former(source, at(seconds));
+    return new Former(source, at(seconds), true);
   }
 
   private static long at(int seconds) {

@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import obligo.golden.KnownBug;
 import obligo.language.Amendment;
 import obligo.language.ChangeDetails;
 import obligo.language.RuleSet;
@@ -131,15 +130,14 @@ class SourceChangeTest {
   }
 
   @Test
-  @KnownBug(value = "later-assumptions", fails = "for its older messages")
-  void aTopicKeepsHowLongItKnewRepeatsBeforeThatWasShortened() throws IOException {
-    begin(FIRST.replace("'2s'", "'2s', 'id': '/n', 'repeats_within': '10m'"));
+  void aTopicKeepsItsSettingsFromBeforeAChangeThatLeavesNoGap() {
+    Source before = history.at(2).orElseThrow().source();
 
-    var _ = apply(FIRST.replace("'2s'", "'2s', 'id': '/n', 'repeats_within': '1m'"), NODES, "c");
+    var _ = apply(FIRST.replace("'2s'", "'2s', 'ticks': false"), NODES, "c");
 
+    long madeAtMs = history.rulebook().version(2).details().madeAtMs();
     assertThat(history.at(2).orElseThrow().former())
-        .as("the settings for its older messages")
-        .isNotEmpty();
+        .containsExactly(new SourceSettings.Former(before, madeAtMs, false));
   }
 
   @Test

@@ -36,6 +36,7 @@ final class TestNode {
   int timesReadBack;
   Optional<byte[]> position = Optional.empty();
 
+  private final List<SourceSettings.Former> former = new ArrayList<>();
   private SourceContext context;
   private final List<Entry> entries = new ArrayList<>();
   private LiveSource live;
@@ -64,6 +65,12 @@ final class TestNode {
     savePosition();
   }
 
+  /** The same for a topic, whose earlier settings hold until that time. */
+  void applyAsOf(long timeMs, String members) {
+    former.add(new SourceSettings.Former(context.source(), Shop.NOON_MS + timeMs, false));
+    apply(members);
+  }
+
   long oldestEntrysStampMs() {
     return entries.stream().mapToLong(Entry::stampMs).min().orElse(Long.MAX_VALUE);
   }
@@ -82,7 +89,8 @@ final class TestNode {
         () -> newest,
         limits,
         this::readBack,
-        () -> roomBytes);
+        () -> roomBytes,
+        List.copyOf(former));
   }
 
   SourceContext context() {

@@ -113,7 +113,8 @@ record SourceTerms(
         replica::newestSchema,
         replica.newQuota(settings),
         posts,
-        heap::roomOfASource);
+        heap::roomOfASource,
+        own.former());
   }
 
   private final class NodeReader implements SourceTerm.Reader {

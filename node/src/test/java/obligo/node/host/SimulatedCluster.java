@@ -146,7 +146,7 @@ final class SimulatedCluster {
 
   /** From now on a record is a sale if that member says so. A restore keeps this change. */
   void findSalesBy(String pointer) {
-    var former = new SourceSettings.Former(settings.source(), START_MS + time.nowMs());
+    var former = new SourceSettings.Former(settings.source(), START_MS + time.nowMs(), true);
     String events = ", 'events': [{'type': 'sale', 'when': {'%s': 'sale'}}]".formatted(pointer);
     settings = settingsOf(firstSettings + events, List.of(former));
     json = readerOf(settings);
@@ -507,7 +507,8 @@ final class SimulatedCluster {
           rules::schema,
           EpochLimits.NONE,
           posts,
-          () -> 1 << 26);
+          () -> 1 << 26,
+          source.isOfATopic() ? settings.former() : List.of());
     }
 
     void tick() {
