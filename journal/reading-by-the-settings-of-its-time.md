@@ -20,7 +20,7 @@ Producers send records that fit both settings while `apply` runs, so any moment 
 | find a flaw | make events | those. A change may be made to mend a halt |
 | find a flaw | pass it over | a gap, unless Kafka's timestamp is after the change |
 | make events | find a flaw, or pass it over | the former's |
-| pass it over | find a flaw | that flaw, if Kafka's timestamp is after the change |
+| pass it over | find a flaw | that flaw, if Kafka's timestamp is after the change. Otherwise a gap, if it [may be of a known type](bugs/late-2-a-lagging-bad-record-was-passed-over.md) |
 | make events | make the same, but for optional fields | those with more fields |
 | make events | make others | a gap, with those of the side of Kafka's timestamp |
 | pass it over | make events, and Kafka's timestamp is after the change | those |

@@ -7,8 +7,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import obligo.formats.JsonLines;
 import obligo.model.BadInput;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonPointer;
 
 /**
  * Reads a topic's messages from before a change of its source by the settings of their time. A node
@@ -26,16 +30,19 @@ record FormerReading(RecordJson json, RecordMaker maker, long untilMs) {
 
   /** What a message gives, where {@code later} reads it by the settings after the change. */
   List<SourceRecord> read(
-      TopicPost.Message message, Supplier<List<SourceRecord>> later, long nowMs) {
+      TopicPost.Message message,
+      Source.Shape next,
+      Supplier<List<SourceRecord>> later,
+      long nowMs) {
     List<SourceRecord> byLater;
     try {
       byLater = later.get();
     } catch (BadInput flaw) {
-      return inPlaceOfAFlaw(message, nowMs).orElseThrow(() -> flaw);
+      return inPlaceOfAFlaw(message, next, nowMs).orElseThrow(() -> flaw);
     }
     SourceRecord first = byLater.getFirst();
     if (first.flaw() != null) {
-      return inPlaceOfAFlaw(message, nowMs).orElse(byLater);
+      return inPlaceOfAFlaw(message, next, nowMs).orElse(byLater);
     }
     // Settings such as the zone move a record's time, so the later ones alone cannot say that.
     boolean seemsLater = timeMs(first, message) >= untilMs;
@@ -53,13 +60,49 @@ record FormerReading(RecordJson json, RecordMaker maker, long untilMs) {
   }
 
   /** Empty if the flaw that the later settings have found stands. */
-  private Optional<List<SourceRecord>> inPlaceOfAFlaw(TopicPost.Message message, long nowMs) {
+  private Optional<List<SourceRecord>> inPlaceOfAFlaw(
+      TopicPost.Message message, Source.Shape next, long nowMs) {
     List<SourceRecord> byFormer =
         orBad(message, SourceRecord.nothingAt(SourceRecord.NO_TIME), nowMs);
     SourceRecord first = byFormer.getFirst();
     boolean isOfItsTime = first.flaw() == null && timeMs(first, message) < untilMs;
-    return Optional.of(byFormer)
-        .filter(_ -> isOfItsTime && (first.matters() || !isWrittenLater(message)));
+    if (!isOfItsTime || first.matters()) {
+      return Optional.of(byFormer).filter(_ -> isOfItsTime);
+    } else if (isWrittenLater(message)) {
+      return Optional.empty();
+    }
+    // It was passed over in its time, or is a bad record of a producer that lags.
+    return Optional.of(
+        mayBeOfAnOldType(message, next)
+            ? List.of(SourceRecord.bad(UNCLEAR, first.timeNs(), null, first.node()))
+            : byFormer);
+  }
+
+  /**
+   * With "events", only a record that an entry selects has a flaw. Otherwise any without a type
+   * has.
+   */
+  private boolean mayBeOfAnOldType(TopicPost.Message message, Source.Shape next) {
+    return next.isMapped()
+        ? next.events().stream()
+            .map(EventMapping::type)
+            .anyMatch(type -> hadType(type) && next.mayFindMoreThan(maker.shape(), type))
+        : next.mayFindMoreThan(maker.shape(), "") && hasAValueAt(next.type(), message.value());
+  }
+
+  private static boolean hasAValueAt(JsonPointer pointer, byte @Nullable [] value) {
+    if (value == null) {
+      return false;
+    }
+    var wanted = new JsonTree.Wanted();
+    wanted.add(null, pointer);
+    try (JsonParser in = JsonLines.parser(Gzip.plainValue(value))) {
+      in.nextToken();
+      return wanted.read(in).at(pointer) != null;
+    } catch (BadInput | JacksonException _) {
+      // It may have one, as when that member is given twice.
+      return true;
+    }
   }
 
   /** Both readings are good and are from before the change, and the later one makes events. */
@@ -103,9 +146,12 @@ record FormerReading(RecordJson json, RecordMaker maker, long untilMs) {
   }
 
   private boolean hadItsType(SourceRecord record) {
+    return record.restates() || hadType(record.type());
+  }
+
+  private boolean hadType(String type) {
     return !maker.shape().isMapped()
-        || record.restates()
-        || maker.shape().events().stream().anyMatch(entry -> entry.type().equals(record.type()));
+        || maker.shape().events().stream().anyMatch(entry -> entry.type().equals(type));
   }
 
   /** The former settings halt no partition any more, so their flaw is a gap at the other's time. */

@@ -158,7 +158,7 @@ public final class RecordJson {
   List<SourceRecord> read(TopicPost.Message message, long nowMs) {
     return former == null
         ? byOwnSettings(message, nowMs)
-        : former.read(message, () -> byOwnSettings(message, nowMs), nowMs);
+        : former.read(message, maker.shape(), () -> byOwnSettings(message, nowMs), nowMs);
   }
 
   private List<SourceRecord> byOwnSettings(TopicPost.Message message, long nowMs) {

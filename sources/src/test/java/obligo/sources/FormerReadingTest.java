@@ -127,6 +127,30 @@ class FormerReadingTest {
         .matches(it -> it.flaw() != null && it.timeMs() == at(5));
   }
 
+  /** The former settings pass each over, the later find a flaw, and Kafka has the record's time. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'events': [{'type': 'sale', 'when': {'/b': 1}}]               | 'b': 1, 'n': 'x'         | true
+          'bad': 'gap', 'events': [{'type': 'sale', 'when': {'/b': 1}}] | 'b': 1, 'n': 'x'         | true
+          'type': '/kind'                                               | 'kind': 'sale', 'n': 'x' | true
+          'type': '/kind'                                               | 'tick': 1                | false
+          'events': [{'type': 'sale', 'when': {'/a': 1}}, {'type': 'opened', 'when': {'/b': 1}}] | 'b': 1, 'n': 'x' | false
+          """)
+  void aBadRecordThatMayBeInTheNewFormIsAGap(String later, String members, boolean isAGap) {
+    RecordJson json =
+        reader(
+            Shop.source(TOPIC + "'time': '/ts', " + later),
+            until(10, mapped("/ts", SALE.formatted("a"))));
+
+    assertThat(json.read(message(members, "ts", 5, 5), at(60)))
+        .singleElement()
+        .matches(it -> (it.flaw() != null) == isAGap && it.timeMs() == at(5));
+  }
+
   @Test
   void aBacklogIsAGapOnlyIfItWasPromisedALongerLateness() {
     String plain = "'topic': 't', 'time': '/ts', 'lateness': '%ds'";
