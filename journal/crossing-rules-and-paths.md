@@ -22,7 +22,10 @@ A `PathMeter` hears which paths a run takes, and the simulator sees relays and r
 Of 160 pairs, 26 cannot be reached, and `PairsReached` says why. We expected 21. The others showed as pairs that no seed reached: a rule with steps never takes the live path, a relay, or a lane to a single node.
 Totals were the hardest. They needed a hot key at one node, and rules with a long count beside their own form.
 
-RESULTS
+20,000 fresh seeds from 81,000,000 on audited 2.8 million verdicts under 331,000 faults, in 13 minutes on the spare time of 28 cores. **No verdict was wrong, repeated or lost, but five seeds failed:** two had a verdict at 509 and 540 ms, and in three a verdict waited for the close. Two of those three are [traced](bugs/a-full-router-starves-new-questions.md).
+They reached all but one of the 134 pairs. That was steps at a node with totals, which needed a binder of another type; seed 82025317 now reaches it.
+
+A second campaign, after that change, ended early on a change of rules that the generator had made illegal, which is mended. Until then four seeds had failed, each by a verdict at 503 to 540 ms. Those are not traced. They may be [P56](bugs/p56-late-verdicts-of-the-new-core.md), or [a leap during a change](bugs/p8-a-leap-during-a-change.md), as seed 1285 seems to be.
 
 ## What it catches
 

@@ -23,4 +23,11 @@ A stored instance made the same assumption about when to wake, which could make 
 **Tests.** `AskedBatchTest` forces the case. The reproduction passed in five runs of five, with all 48,750 verdicts right. [The crossed simulator](../crossing-rules-and-paths.md) catches the mistake when it is put back.
 The fault check's `--money` has two rules of order at a group. On release 0.3.0, its run `jabs-money` with seed 446543 found false verdicts of both.
 
-**Cost.** None in formats or messages. Stored instances with order at a large group are woken more often. No speed was measured.
+**Cost.** None in formats or messages. Stored instances with order at a large group are woken more often.
+
+Meridian on 40 real nodes, at 200,000 events a second for 40 s, ran three times on each build, alternately on 32 idle cores. All 22,974,919 verdicts were right in each run. The later build is `c1d03c11`, which has the other fixes since 0.3.0 too.
+
+| build | cores | median delay in ms | 99th percentile |
+| --- | --- | --- | --- |
+| 0.3.0 | 7.6, 7.6, 8.3 | 99, 100, 107 | 231, 228, 248 |
+| later | 7.9, 8.5, 7.9 | 101, 110, 103 | 227, 239, 229 |

@@ -52,7 +52,8 @@ class FormatTest {
           "replication.4",
           "replication.5",
           "replication.6",
-          "replication.7");
+          "replication.7",
+          "replication.8");
 
   @Test
   void allThatUsersKeptAtLevelOneIsStillRead() {

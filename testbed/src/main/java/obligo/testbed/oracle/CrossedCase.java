@@ -85,10 +85,18 @@ public record CrossedCase(RandomCase workload, Optional<Focus> focus) {
     };
   }
 
-  /** Some of a case's rules, which the oracle can judge quickly on any of these traces. */
+  /**
+   * Some of a changed case's rules, which the oracle can judge quickly on any of these traces. If
+   * the change has left one node in {@code front}, a count of its nodes might be refused.
+   */
   public static RandomCase pruned(RandomCase all) {
+    boolean hasOneInFront = all.topology().groups().getOrDefault("front", List.of()).size() == 1;
     return all.with(
-        all.rules().stream().filter(CrossedCase::hasFewBinders).limit(MOST_RULES).toList(),
+        all.rules().stream()
+            .filter(CrossedCase::hasFewBinders)
+            .filter(rule -> !(hasOneInFront && rule.matches(".*nodes\\(.* at front\\).*")))
+            .limit(MOST_RULES)
+            .toList(),
         all.batches());
   }
 

@@ -1,0 +1,34 @@
+# Checks after 0.3.0
+
+Models ran all of these, on one machine of 32 cores that was busy with other runs throughout.
+
+## The fault check
+
+Each run had a fresh seed and four cores. The runs that [the last check](the-last-check-before-0-3-0.md) had left out came first. No run lost an event or gave a wrong verdict.
+
+| build | held |
+| --- | --- |
+| 0.3.0 | `crash-money`, `disk-stored`, `move`, `growth`, `crash-mapped`, `jabs-random`, `rotate` |
+| `0705e807` | `kafka`, `jabs-money`, `crash-stored`, `storm-money` |
+| `6b0685cc` | `amend-exact`, `loss-random` |
+| `6a6738c8` | `storm-lanes`, `replace` |
+
+| run | build | seed | what failed | outcome |
+| --- | --- | --- | --- | --- |
+| `full` | 0.3.0 | 62871 | With one log disk full, verdicts stopped for 5.4 s | Fixed. The seed then held |
+| `kafka-cut` | `0705e807` | 709633 | After a full restart, replicas stopped with "log is uninitialized" | Fixed. The seed then held |
+| `relapse` | 0.3.0 | 668173 | 6.4 s at the cold start, on full cores | [Open](bugs/p8-five-epochs.md) |
+| `disk` | `6a6738c8` | 255180 | 5.6 s at the cold start, on full cores | Open, likewise |
+| `pause --sources keyed` | with the fix of K2 | 445494 | `recovers`. It had three cores that were shared, and posts timed out from the first | Not traced, and not repeated |
+
+The oracle takes an added state's `restatements_from` from the answer of `apply`, and does not bound it. So it cannot see a value that is too early or too late.
+
+## Attacks on the fixes
+
+Each batch of fixes was read and attacked by a model that had not written it. That was worth more than any other check: **of 24 finds, 13 were regressions**, and most of those gave false verdicts or needless gaps.
+Nearly all were in the guesses of sources that are not exact, where each new rule that excuses or doubts a hole was wrong for some other writer. The core's fixes and the catching up of replicas lost nothing and gave no wrong verdict.
+
+## A test that failed on full cores
+
+`KafkaUnderFaultsTest` failed once, at a load of over 100. The broker took 19 s to start, and the connector had been killed 10 s before it and was paused afterwards. So the node counted 54 s of outage where the producers had about 27, and left a gap.
+We take that for [the known overstatement](bugs/a-successor-overstated-an-outage.md#still-open-a-connectors-absence).
