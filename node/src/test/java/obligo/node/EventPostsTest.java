@@ -183,15 +183,11 @@ class EventPostsTest {
   }
 
   @Test
-  void withNoIdOrKeyAPostOfSeveralTimesIsKnownByItsBytes() {
+  void withNoIdOrKeyTwinPostsAreBothSaved() {
     Instant time = Instant.now();
-    String one = ask(71, time).replace("ask", "reply");
-    String two = one + ask(72, time.plusMillis(1)).replace("ask", "reply");
-    assertThat(post("b", "b/events?writer=x&last=true", two).body()).contains("\"saved\":2");
-    assertThat(post("c", "b/events?writer=x&last=true", two).body()).contains("\"repeated\":2");
-    assertThat(post("b", "b/events?writer=y&last=true", two).body()).contains("\"saved\":2");
-    for (int twin = 0; twin < 2; twin++) {
-      assertThat(post("b", "b/events?writer=x&last=true", one).body()).contains("\"saved\":1");
+    String two = (ask(71, time) + ask(72, time.plusMillis(1))).replace("ask", "reply");
+    for (String process : List.of("b", "c")) {
+      assertThat(post(process, "b/events?writer=x&last=true", two).body()).contains("\"saved\":2");
     }
   }
 

@@ -154,7 +154,7 @@ class CoverageTest {
     var _ = node.take(LiveSource.NO_WRITER, "", true);
     node.runUntil(100_000);
     node.failOverFor(8_000);
-    node.post("", sale(3, 0));
+    node.postWithKey("k", sale(3, 0));
     node.runUntil(140_000);
     assertThat(node.batches.stream().flatMap(it -> it.delayed().stream()))
         .map(DelayedEvent::mayRepeat)
@@ -181,7 +181,7 @@ class CoverageTest {
     node.post("", sale(1, 0));
     node.runUntil(20_000);
     node.failOverFor(8_000);
-    node.post("", sale(2, 0));
+    node.postWithKey("k", sale(2, 0));
     node.runUntil(60_000);
     node.post("", sale(3, 0));
     assertThat(node.stepToClose()).isFalse();

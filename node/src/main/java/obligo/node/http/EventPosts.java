@@ -244,7 +244,7 @@ final class EventPosts {
                 json -> json.read(body, node, host.clock().laterMs(), request.memory()::reserve),
                 RecordFormats::anyIsPassedOver,
                 (records, schema) -> {
-                  SourceRecord.Id key = key(request, query, body, records).orElse(null);
+                  SourceRecord.Id key = key(request, body, settings.source(), records).orElse(null);
                   LiveSource.Post post =
                       query.post(records, key, arrival.arrivedMs(), host.clock().laterMs());
                   DisputedClocks.requireTimely(post, settings.source(), host.clock());
@@ -322,33 +322,12 @@ final class EventPosts {
   }
 
   private Optional<SourceRecord.Id> key(
-      Request request, PostQuery query, byte[] body, List<SourceRecord> records) {
-    Source source = query.source();
+      Request request, byte[] body, Source source, List<SourceRecord> records) {
     Optional<String> key =
         source.isExact()
             ? Optional.of("")
-            : request
-                .header(KEY)
-                .or(() -> impliedKey(query.sender(), records))
-                .filter(_ -> source.shape().id() == null && !records.isEmpty());
+            : request.header(KEY).filter(_ -> source.shape().id() == null && !records.isEmpty());
     return key.map(it -> formats.idOfPost(it, body));
-  }
-
-  /**
-   * Two equal events can have one time. But time does not pass twice, so a writer that sends the
-   * same bytes with several times has sent its post again. If they now give more events, as after a
-   * change of the rules, the post is a new one.
-   */
-  private static Optional<String> impliedKey(String sender, List<SourceRecord> records) {
-    long times =
-        records.stream()
-            .mapToLong(SourceRecord::timeNs)
-            .filter(timeNs -> timeNs != SourceRecord.NO_TIME)
-            .distinct()
-            .limit(2)
-            .count();
-    long events = records.stream().filter(it -> it.event() != null).count();
-    return times < 2 || events == 0 ? Optional.empty() : Optional.of(sender + " " + events);
   }
 
   /** A shipper may drop a refused post, so the source must know which times it held. */
