@@ -15,7 +15,8 @@ import obligo.formats.ByteWriter;
  *
  * <p>A writer may stand still while it waits for its source. It shows that by ending its silence
  * with the post at which it stood, and with no longer backlog. Only such a wait, and the time for
- * which the source kept it waiting for an answer, are taken off the leap that follows.
+ * which the source kept it waiting for an answer, are taken off the leap that follows. Or else the
+ * time of shipping is, if the leap ends in a post that came quicker, as a tick does.
  *
  * <pre>
  * habit = pause runFrom stepsOfRun silence isDoubted
@@ -74,6 +75,9 @@ final class Holes {
 
     /** How long its last post waited for its answer, if that was long. */
     long unansweredMs;
+
+    /** How far its times lag the node's clock, as far as that came about while it kept posting. */
+    long shippingMs;
 
     /** How much of a leap from that time its wait explains. */
     long waitAt(long timeMs) {
@@ -230,6 +234,7 @@ final class Holes {
     long statedMs = Math.max(newestMs, untilMs);
     boolean isLive = Rhythm.isLive(statedMs, clockMs, latenessMs);
     noteAnyWait(known, statedMs, clockMs);
+    noteShipping(known, nowMs - Math.max(statedMs, reachedMs), clockMs);
     known.unansweredMs = 0;
     known.heardMs = clockMs;
     known.heardStampMs = state.hold.stampMs();
@@ -247,10 +252,37 @@ final class Holes {
     long slackMs = known.rhythm.slackMs();
     long waitMs = clockMs - known.heardMs - Math.max(0, statedMs - reachedMs);
     boolean stoodStill = reachedMs > 0 && Math.abs(statedMs - reachedMs) <= slackMs;
-    if (stoodStill && waitMs > slackMs / 2) {
-      known.waitedMs = known.waitAt(reachedMs) + waitMs;
+    if (!stoodStill) {
+      return;
+    }
+    long earlierMs = known.waitAt(reachedMs);
+    // A writer that moves on between short waits is slow, and does not stand still.
+    long totalMs = statedMs <= reachedMs || waitMs > slackMs ? earlierMs + waitMs : waitMs;
+    if (waitMs < 0) {
+      // It catches up, as one that polls does with each flush.
+      known.waitedMs = Math.max(0, earlierMs + waitMs);
+    } else if (waitMs > slackMs / 2 && totalMs > earlierMs) {
+      known.waitedMs = totalMs;
       known.stoodAtMs = reachedMs;
     }
+  }
+
+  /** The lag that an unusual silence leaves is a backlog, whose end may have been dropped. */
+  private static void noteShipping(Writer known, long lagMs, long clockMs) {
+    long silenceMs = clockMs - known.heardMs;
+    long mostMs = known.shippingMs + (silenceMs <= known.rhythm.slackMs() ? silenceMs : 0);
+    known.shippingMs = Math.max(0, Math.min(mostMs, lagMs));
+  }
+
+  /**
+   * How much quicker than its writer's last ones a record came. A slow shipper that drops its
+   * backlog looks the same, so this explains nothing of a long leap.
+   */
+  private long quickerByMs(Writer known, long fromMs, long toMs, long nowMs) {
+    long lagMs = Math.max(0, nowMs - toMs);
+    return toMs - fromMs > Frontiers.SILENT_AFTER_MS
+        ? 0
+        : Math.min(known.shippingMs, state.lateness.ms()) - lagMs;
   }
 
   private long heldSilenceMs(Writer known, long clockMs) {
@@ -311,8 +343,8 @@ final class Holes {
     // What happened during the wait may come in several posts, with leaps between them.
     known.stoodAtMs = toMs;
     known.waitedMs = Math.max(0, waitedMs - lengthMs);
-    boolean isLong =
-        lengthMs - waitedMs > longestLullMs(known) && !hasEndedAcrossAHold(known, toMs, nowMs);
+    long pauseMs = lengthMs - Math.max(waitedMs, quickerByMs(known, fromMs, toMs, nowMs));
+    boolean isLong = pauseMs > longestLullMs(known) && !hasEndedAcrossAHold(known, toMs, nowMs);
     boolean isALoss = isLong && known.rhythm.isSteady();
     // One that has made no ordinary step since its loss may only have slowed down a little.
     boolean isUnsettled =
@@ -341,7 +373,7 @@ final class Holes {
       doubt(known, known.endOfBacklogMs, nowMs);
     }
     // A leap just after an outage of the source says nothing of the writer's habits.
-    return isGap || isHeld() ? 0 : Math.max(0, lengthMs - waitedMs);
+    return isGap || isHeld() ? 0 : Math.max(0, pauseMs);
   }
 
   /** What has ended without a silent writer that the source knows is a gap already. */

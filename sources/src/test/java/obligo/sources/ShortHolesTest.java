@@ -86,6 +86,84 @@ class ShortHolesTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"600, 1", "800, 1", "1000, 1", "2000, 1000"})
+  void aShipperThatPollsEarnsNoExcuse(long pollMs, long unitMs) {
+    for (String members : List.of(NAMED, ANY)) {
+      var node = new TestNode(members);
+      for (long lineMs = 500; lineMs < 100_000; lineMs += 100) {
+        node.runUntil(Math.max(node.nowMs, Math.ceilDiv(lineMs, pollMs) * pollMs));
+        if (lineMs < 48_000 || lineMs >= 63_000) {
+          node.post("a", record("tick", 0, Math.ceilDiv(lineMs - 400, unitMs) * unitMs));
+        }
+      }
+      assertThat(node.gaps()).as(members).contains(55_000L);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {300, 800})
+  void norDoesOneThatFallsBehindAndDropsItsBacklog(long periodMs) {
+    TestNode node = steady("'lateness': '30s', 'writers': ['a']", 100);
+    for (long lineMs = 30_100; node.nowMs - lineMs < 11_000; lineMs += 100) {
+      node.runUntil(node.nowMs + periodMs);
+      node.post("a", record("tick", 0, lineMs));
+    }
+    long lostMs = node.nowMs - 5000;
+    tickFor(node, 80_000, 100);
+    assertThat(node.gaps()).contains(lostMs);
+  }
+
+  private static void shipFor(TestNode node, long ms, long delayMs) {
+    for (long endMs = node.nowMs + ms; node.nowMs < endMs; ) {
+      node.runUntil(node.nowMs + 100);
+      node.post("a", sale((int) node.nowMs, node.nowMs - delayMs));
+    }
+  }
+
+  private static TestNode shipping(String writers, long delayMs) {
+    var node = new TestNode("'lateness': '8s', 'writers': " + writers);
+    node.runUntil(10_000);
+    shipFor(node, 30_000, delayMs);
+    return node;
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1200, 2500, 7000})
+  void aTickThatIsQuickerThanTheRecordsLeavesNoGap(long delayMs) {
+    for (String writers : List.of("['a']", "'any'")) {
+      TestNode node = shipping(writers, delayMs);
+      for (long busyMs : List.of(1000L, 4000L, 8000L, 60_000L)) {
+        tickFor(node, 30_000, 1000);
+        shipFor(node, busyMs, delayMs);
+      }
+      node.failOverFor(0);
+      shipFor(node, 20_000, delayMs);
+      tickFor(node, 40_000, 1000);
+      assertThat(node.gaps()).as(writers).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2500})
+  void theTimeOfShippingExcusesNoSilence(long nextDelayMs) {
+    TestNode node = shipping("['a']", 2500);
+    long lostMs = dropFor(node, 2500) - 2500;
+    shipFor(node, 40_000, nextDelayMs);
+    assertThat(node.gaps()).contains(lostMs);
+  }
+
+  @Test
+  void aBacklogsDroppedEndIsNoTimeOfShipping() {
+    TestNode node = shipping("['a']", 0);
+    node.runUntil(47_000);
+    for (long lineMs = 40_100; lineMs < 43_000; lineMs += 100) {
+      node.post("a", record("tick", 0, lineMs));
+    }
+    tickFor(node, 40_000, 100);
+    assertThat(node.gaps()).contains(45_000L);
+  }
+
+  @ParameterizedTest
   @CsvSource({"7000, false", "9000, true"})
   void theUsersWordExcusesAPause(long pauseMs, boolean isGap) {
     TestNode node = steady(NAMED + ", 'max_pause': '8s'", 100);
