@@ -116,7 +116,7 @@ class ShortHolesTest {
   private static void shipFor(TestNode node, long ms, long delayMs) {
     for (long endMs = node.nowMs + ms; node.nowMs < endMs; ) {
       node.runUntil(node.nowMs + 100);
-      node.post("a", sale((int) node.nowMs, node.nowMs - delayMs));
+      node.post("a", sale(node.nowMs, node.nowMs - delayMs));
     }
   }
 
