@@ -72,6 +72,9 @@ public final class WallClockLedger implements AutoCloseable {
   private final Ticker ticker;
   private final Duration skew;
 
+  /** A second caller of {@link #close} waits here until the first has flushed. */
+  private final Object closing = new Object();
+
   private List<Event> events = new ArrayList<>();
   private CompletableFuture<Position> saved = new CompletableFuture<>();
   private long eventsBytes;
@@ -98,6 +101,8 @@ public final class WallClockLedger implements AutoCloseable {
 
   private boolean restated;
   private boolean needsRestate;
+
+  /** It is set with both locks held. */
   private boolean closed;
 
   /** Seals an epoch only when told to {@link #tick}, or when an event shows that it is over. */
@@ -238,16 +243,26 @@ public final class WallClockLedger implements AutoCloseable {
 
   /**
    * Ends the open epoch as a gap, since nobody will watch the rest of it, and closes the ledger.
+   * From then on {@link #record} throws, also in what is chained to a future that completes
+   * meanwhile.
    */
   @Override
-  public synchronized void close() {
-    if (closed) {
-      return;
+  public void close() {
+    synchronized (closing) {
+      if (!closed) {
+        endAndFlush();
+      }
     }
-    closed = true;
+  }
+
+  /** It flushes without this object's lock, which a callback on the ledger's thread may need. */
+  private void endAndFlush() {
     try (ledger) {
-      endPastEpochsUnlessHalted();
-      send(Batch.End.GAP);
+      synchronized (this) {
+        closed = true;
+        endPastEpochsUnlessHalted();
+        send(Batch.End.GAP);
+      }
     } catch (Refused e) {
       // A try with resources cannot take the very exception that its body has thrown.
       throw e.copy();

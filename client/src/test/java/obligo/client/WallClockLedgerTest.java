@@ -77,6 +77,18 @@ class WallClockLedgerTest {
   }
 
   @Test
+  void whatIsChainedToAFutureAndRecordsDoesNotHoldUpClosing() {
+    WallClockLedger ledger = startAt(-1);
+    nowMillis = 50;
+    var chained = ledger.record(paid(50)).thenRun(() -> recordAt(ledger, 60));
+
+    ledger.close();
+
+    assertThat(saved()).containsExactly("0 GAP [50]");
+    assertThatThrownBy(chained::join).hasCauseInstanceOf(Unavailable.class);
+  }
+
+  @Test
   void whatIsChainedToAFutureMayRecordThoughTheBufferIsFull() {
     var options = Ledger.Options.DEFAULT.withBufferBytes(1);
     try (var ledger = startAt(-1, Ledger.open(StubProcess.endpoints(node), "r0", options))) {
