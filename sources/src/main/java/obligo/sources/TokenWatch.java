@@ -1,5 +1,6 @@
 package obligo.sources;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -29,6 +30,10 @@ import obligo.formats.ByteReader;
 final class TokenWatch {
   private static final int TAG = 7;
   private static final int MOST_USES = 2000;
+
+  /** Of writers that have gone quiet. Each is in every seal, and addresses may come and go. */
+  private static final int MOST_QUIET_USES = 200;
+
   private static final long LATELY_MS = 60_000;
 
   /** Their names are saved. A post puts its token in use again, whatever it was. */
@@ -86,19 +91,14 @@ final class TokenWatch {
   /** A neighbour at its address is known again by its next post. */
   void left(String writer) {
     having(usesOf(writer), it -> it.standing == Standing.IN_USE)
-        .forEach(it -> change(it, Standing.IDLE, 0));
+        .forEach(it -> change(it, Standing.IDLE, lastUsedMs(it)));
   }
 
   /** The writers that have lost their tokens since it was last asked. */
   List<String> newlyLockedOut(LongPredicate isRevoked, long stampMs) {
     retireIdle(isRevoked, stampMs);
     List<Use> inUse = having(uses(), it -> it.standing == Standing.IN_USE);
-    Set<Long> revoked =
-        inUse.stream()
-            .map(Use::token)
-            .distinct()
-            .filter(isRevoked::test)
-            .collect(Collectors.toSet());
+    Set<Long> revoked = revokedAmong(inUse, isRevoked);
     // One that has a good token too may have gone over to that. If not, a refusal will show it.
     Set<String> letIn = writersOf(having(inUse, it -> !revoked.contains(it.token)));
     List<Use> lost = having(inUse, it -> revoked.contains(it.token) && !letIn.contains(it.writer));
@@ -106,19 +106,42 @@ final class TokenWatch {
     return lost.stream().map(Use::writer).distinct().toList();
   }
 
-  /** An idle token is remembered only while it could be taken for the successor of another. */
+  /**
+   * An idle token is remembered, or it would pass for the successor of one that is lost later. Of
+   * the writers that have gone quiet, the one that has been so for longest is forgotten first.
+   */
   private void retireIdle(LongPredicate isRevoked, long stampMs) {
     List<Use> uses = uses();
     Set<String> active = writersOf(having(uses, it -> !isIdle(it, stampMs)));
-    for (Use use : having(uses, it -> isIdle(it, stampMs))) {
-      if (!active.contains(use.writer)
-          || isRevoked.test(use.token)
+    List<Use> idle =
+        uses.stream()
+            .filter(it -> isIdle(it, stampMs))
+            .sorted(Comparator.comparingLong(this::lastUsedMs))
+            .toList();
+    Set<Long> revoked = revokedAmong(idle, isRevoked);
+    Predicate<Use> isQuiet = it -> !active.contains(it.writer) && !revoked.contains(it.token);
+    int tooMany = having(idle, isQuiet).size() - MOST_QUIET_USES;
+    for (Use use : idle) {
+      if ((isQuiet.test(use) && tooMany-- > 0)
+          || revoked.contains(use.token)
           || byWriter.view().size() > MOST_USES / 2) {
         remove(use);
       } else if (use.standing != Standing.IDLE) {
-        change(use, Standing.IDLE, stampMs);
+        change(use, Standing.IDLE, lastUsedMs(use));
       }
     }
+  }
+
+  private long lastUsedMs(Use use) {
+    return usedMs.getOrDefault(use, 0L);
+  }
+
+  private static Set<Long> revokedAmong(List<Use> uses, LongPredicate isRevoked) {
+    return uses.stream()
+        .map(Use::token)
+        .distinct()
+        .filter(isRevoked::test)
+        .collect(Collectors.toSet());
   }
 
   private static Set<String> writersOf(List<Use> uses) {

@@ -62,6 +62,28 @@ class TokenWatchTest {
   }
 
   @Test
+  void norDoesOneWhoseAddressHasBeenQuietSince() {
+    post("host", _ -> false, NEW);
+    assertThat(watch.newlyLockedOut(_ -> false, 70_000)).isEmpty();
+    assertThat(watch.posted("host", OLD, _ -> false, 75_000)).isFalse();
+    assertThat(watch.newlyLockedOut(this::isOld, 80_000)).containsExactly("host");
+    assertThat(watch.posted("host", NEW, this::isOld, 90_000)).isFalse();
+    assertThat(watch.isLockedOut("host")).isTrue();
+  }
+
+  @Test
+  void ofManyQuietAddressesTheLatestAreRememberedUntilTheirTokenIsRevoked() {
+    for (int host = 999; host >= 100; host--) {
+      assertThat(watch.posted("host" + host, OLD, _ -> false, 1000 - host)).isFalse();
+    }
+    assertThat(watch.newlyLockedOut(_ -> false, 70_000)).isEmpty();
+    assertThat(watch.byWriter.view()).hasSize(200);
+    assertThat(watch.byWriter.view().lastKey()).startsWith("host299 ");
+    assertThat(watch.newlyLockedOut(this::isOld, 80_000)).isEmpty();
+    assertThat(watch.byWriter.view()).isEmpty();
+  }
+
+  @Test
   void aRefusalCountsOnlyForATokenThatItsWriterWasUsing() {
     post("w", _ -> false, OLD);
     assertThat(watch.isLostBy(new RefusedToken("w", false, NEW), 0)).isFalse();
