@@ -1385,6 +1385,7 @@ components:
               from_ms: {type: integer, format: int64}
               until_ms: {type: integer, format: int64}
         assumes: {type: array, items: {enum: [LATENESS, ANY_WRITERS, FORGETTING, KAFKA, PAUSES, IDLE_CUT, ARRIVAL]}, description: The assumptions that its seals rest on. Exact writers need none.}
+        first_empty_epoch: {type: [integer, "null"], format: int64, description: It has taken no record for this epoch or a later one.}
         settings_version: {type: integer, description: The version of the rules that gave it its settings.}
         widened_from: {type: object, additionalProperties: {type: integer, format: int64}, description: "By the id of a version that made events of records which it had passed over, the first epoch that it read by that version alone."}
         has_old_ids: {type: boolean, description: "Whether it still knows ids from before format level 8. Until those expire, no field can be declared."}

@@ -3,10 +3,16 @@ package obligo.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import obligo.formats.Json;
 import obligo.node.deployment.Settings;
+import obligo.node.deployment.Timetable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,6 +69,36 @@ class NewStatesTest {
       save(cluster, "{'node':'a','epoch':3001,'restate':true,'events':[{'type':'ask'}]}");
       Await.until("both are judged", () -> verdicts(cluster).size() == 2);
       assertThat(verdicts(cluster)).containsExactlyInAnyOrder("a undecided", "a broken");
+    }
+  }
+
+  @Test
+  void norDoesOneThatASourceHoldsAheadOfTheClock(@TempDir Path folder) throws IOException {
+    String sources =
+        "{'sources': [{'from': 'http', 'at': 'a', 'time': '/ts', 'writers': ['w'], 'lateness': '1s', 'max_ahead': '1h', 'states': 'restate'}]}";
+    Files.writeString(folder.resolve("sources.json"), sources.replace('\'', '"'));
+    String other = " state dark() from down to up";
+    var timetable = new Timetable(System.currentTimeMillis() / 100, 0, true);
+    Settings settings = Settings.DEFAULT.withTimetable(timetable);
+    try (var cluster = new LocalServers(folder, settings, EVENTS + other).startAll()) {
+      Instant ahead = Instant.now().plusSeconds(600);
+      var restatement =
+          cluster
+              .request("a", "/v1/nodes/a/events?writer=w", cluster.token)
+              .POST(BodyPublishers.ofString("{\"type\":\"restate\",\"ts\":\"" + ahead + "\"}"));
+      Await.until("it is saved", () -> cluster.send(restatement).statusCode() == 200);
+
+      String rules = EVENTS + other + " state lit() from up to down";
+      var answer = NewFieldsTest.post(cluster, 1, rules, NODES, /* isDryRun= */ false);
+      assertThat(answer.statusCode()).as(answer.body()).isEqualTo(200);
+
+      List<HttpResponse<String>> shown = new ArrayList<>();
+      Await.until(
+          "the rules are shown",
+          () -> shown.add(cluster.get("c", "/v1/rules")) && shown.getLast().statusCode() == 200);
+      Json added = Json.parse(shown.getLast().body()).get("versions").elements().getLast();
+      assertThat(added.get("restatements_from").integer())
+          .isEqualTo(ahead.toEpochMilli() / 100 + 1);
     }
   }
 

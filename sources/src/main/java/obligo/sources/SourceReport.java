@@ -60,7 +60,8 @@ final class SourceReport {
         state.batcher.hasOldIds(),
         state.notedSettings().version(),
         state.widenings.epochsByVersionId(),
-        Assumption.of(state.source));
+        Assumption.of(state.source),
+        state.batcher.firstEmptyEpoch());
   }
 
   private Optional<String> aboutTheOperator() {

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param settingsVersion the version of the rules that gave it its settings
  * @param widenedFrom see {@link Widenings}
  * @param assumes what its seals rest on
+ * @param firstEmptyEpoch it has taken no record for this epoch or a later one. A process of an
+ *     earlier release does not say
  */
 public record SourceStatus(
     String sealedUntil,
@@ -46,13 +48,25 @@ public record SourceStatus(
     boolean hasOldIds,
     int settingsVersion,
     Map<Long, Long> widenedFrom,
-    List<Assumption> assumes) {
+    List<Assumption> assumes,
+    @Nullable Long firstEmptyEpoch) {
   /** The last epoch that lacks an event of this type because that was not declared, or -1. */
   public long lastEpochWithout(String type) {
     return PassedOverTypes.lastEpochOf(type, lastPassedOver);
   }
 
+  /** The same, once it has taken a record for that epoch. */
+  public SourceStatus withRecordsIn(long epoch) {
+    return firstEmptyEpoch == null || epoch < firstEmptyEpoch
+        ? this
+        : with(stalled, silentWriters, epoch + 1);
+  }
+
   SourceStatus withSilent(int partitions, boolean hasHalted) {
+    return with(stalled || hasHalted, partitions, firstEmptyEpoch);
+  }
+
+  private SourceStatus with(boolean isStalled, int silent, @Nullable Long firstEmpty) {
     return new SourceStatus(
         sealedUntil,
         waitedEpochs,
@@ -63,8 +77,8 @@ public record SourceStatus(
         late,
         refused,
         waiting,
-        stalled || hasHalted,
-        partitions,
+        isStalled,
+        silent,
         fastClock,
         knownTypes,
         lost,
@@ -72,6 +86,7 @@ public record SourceStatus(
         hasOldIds,
         settingsVersion,
         widenedFrom,
-        assumes);
+        assumes,
+        firstEmpty);
   }
 }

@@ -111,7 +111,8 @@ class StallsTest {
             false,
             1,
             Map.of(),
-            List.of());
+            List.of(),
+            0L);
     var node =
         new Overview.Node(
             "a", "east", "a", false, false, 0L, 0L, 0, 0L, 0, 0, false, Map.of(), source);

@@ -103,7 +103,8 @@ class StatusTextTest {
             false,
             1,
             Map.of(),
-            List.of(assumes));
+            List.of(assumes),
+            0L);
     return new Node(name, name, null, false, false, 0L, 0L, 0L, 0, Map.of(), false, source);
   }
 

@@ -440,6 +440,8 @@ final class SourceTerm {
     var extent =
         new SourceJournal.Extent(placed.fromEpoch(), placed.throughEpoch(), source.stampMs());
     savedMs = source.presentMs();
+    // The post may be acknowledged, and a state be added, before the next tick.
+    status = status().map(it -> it.withRecordsIn(placed.throughEpoch())).orElse(null);
     lastPost = journal.savePost(extent, placed.entry(), source.lateEventsOf(placed));
   }
 

@@ -39,6 +39,7 @@ import obligo.node.report.RuleVersions;
 import obligo.node.report.Stragglers;
 import obligo.sources.SourceChange;
 import obligo.sources.SourceHistory;
+import obligo.sources.SourceStatus;
 import obligo.sources.Sources;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -356,7 +357,8 @@ final class Rulebooks {
     EpochOffset offset = host.cluster().offset();
     long first = offset.firstEpoch();
     for (ClusterStatus.Node node : status.glance(token).nodes()) {
-      Optional<Long> unbegun = LateStart.firstUnbegun(node);
+      Optional<Long> unbegun =
+          LateStart.firstUnbegun(node).flatMap(it -> beyondItsOpenEpochs(node, listed, it));
       if (unbegun.isEmpty() && listed.members(node.name()).isPresent()) {
         throw Problem.unavailable(
             "nothing was changed: %s does not say how far its journal is, so an old restatement there could pass for one of the new state"
@@ -365,10 +367,24 @@ final class Rulebooks {
       first = Math.max(first, unbegun.orElse(first));
     }
     if (!host.cluster().sources().isEmpty()) {
-      // A source holds records up to the present in epochs that its journal lacks.
+      // Records up to the present may be on their way to a source, as in its topic.
       first = Math.max(first, host.cluster().times().epochAt(host.clock().nowMs()) + 1);
     }
     return offset.internal(first);
+  }
+
+  /** A source holds records in epochs that its journal has not begun, even ahead of the clock. */
+  private Optional<Long> beyondItsOpenEpochs(ClusterStatus.Node node, Topology listed, long epoch) {
+    boolean restates =
+        host.cluster()
+            .sources()
+            .at(listed.number(node.name()).orElse(-1))
+            .filter(it -> it.shape().restatingType() != null && !node.closed())
+            .isPresent();
+    return Optional.ofNullable(node.source())
+        .map(SourceStatus::firstEmptyEpoch)
+        .map(empty -> Math.max(empty, epoch))
+        .or(() -> restates ? Optional.empty() : Optional.of(epoch));
   }
 
   /** See {@link Circumstances#sparedFrom}. */

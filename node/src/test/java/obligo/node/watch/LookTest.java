@@ -69,7 +69,8 @@ class LookTest {
             false,
             1,
             Map.of(),
-            List.of());
+            List.of(),
+            0L);
     var lead =
         new ProcessReport.Lead(
             null,
