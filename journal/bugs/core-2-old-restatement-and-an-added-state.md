@@ -23,6 +23,23 @@ The change was already logged with `present`. That is now also noted for new eve
 
 **What is left.** The cluster knows where a restatement was saved, and not when it was made. One that arrives while `apply` runs, or later, is trusted if its epoch is late enough. So ledgers must still be prepared first.
 
-**Tests.** `NewStatesTest.aRestatementThatWasSavedAheadOfTheVersionDoesNotCount` and `noStateIsAddedWhileANodeDoesNotSayHowFarItIs`, and `AddedStateTest` for explanations. No test has a source's open epochs.
+**Tests.** `NewStatesTest.aRestatementThatWasSavedAheadOfTheVersionDoesNotCount` and `noStateIsAddedWhileANodeDoesNotSayHowFarItIs`, and `AddedStateTest` for explanations.
 
 **Cost.** Availability: a state cannot be added while a listed node's journal does not answer, since it may hold a restatement in any epoch. Other changes are made as before. No format changes.
+
+## The rest of it: a restatement that is dated ahead (late-1)
+
+Found by a model that attacked this fix with real processes.
+
+**How it showed.** An exact writer's clock was 30 s ahead, within `max_ahead`. It restated, and then a state was added. `apply` printed an epoch 17 s before that restatement, and `frozen(...)` was `broken` though nobody had spoken of it.
+
+**Cause.** The fix took a source to hold records only up to the clock.
+
+**Fix.** A source's status has `first_empty_epoch`, which moves before a post is acknowledged. Restatements count from no earlier than that.
+The clock plus `max_ahead` was the other option. With right clocks too, it would have ignored every restatement of the minute after `apply`.
+
+**Test.** `NewStatesTest.norDoesOneThatASourceHoldsAheadOfTheClock`.
+
+**Cost.** One more member in the status. No state is added while a source that restates has no status, as during its failover, or is led by an earlier release. One record far ahead delays the first restatement that counts, at every node.
+
+**What is left.** A restatement that is dated ahead and still unread in a topic counts as one that arrives later.
