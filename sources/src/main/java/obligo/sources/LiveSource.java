@@ -350,12 +350,11 @@ public final class LiveSource {
   public void notePutBack(long lostUntilMs) {
     state.noteLoss(lostUntilMs);
     state.forgotten.extendTo(lostUntilMs);
-    doubtWhatWasDatedAhead(lostUntilMs);
   }
 
   /** A post that was taken by then, and is lost, may have held any time that was allowed. */
-  public void doubtWhatWasDatedAhead(long takenUntilMs) {
-    long latestMs = takenUntilMs + state.source.timing().maxAheadMs() - 1;
+  public void doubtWhatWasDatedAhead(long takenUntilMs, long maxAheadMs) {
+    long latestMs = takenUntilMs + maxAheadMs - 1;
     if (!isOfATopic() && !state.source.isByArrival() && latestMs >= sealedUntilMs()) {
       state.doubts.addGap(0, latestMs);
     }

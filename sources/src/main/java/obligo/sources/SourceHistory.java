@@ -116,7 +116,8 @@ public final class SourceHistory {
                             : old.map(SourceSettings::lastGapId).orElse(0L),
                         old.map(SourceSettings::addedAtMs).orElse(version.details().madeAtMs()),
                         old.map(it -> widenedBy(it, given.source(), version)).orElse(Map.of()),
-                        old.map(it -> formerAfter(it, node, version)).orElse(List.of())));
+                        old.map(it -> formerAfter(it, node, version)).orElse(List.of()),
+                        old.map(SourceHistory::earlierAheadMsAfter).orElse(Map.of())));
               }
             });
   }
@@ -129,6 +130,12 @@ public final class SourceHistory {
       all.add(new SourceSettings.Former(old.source(), version.details().madeAtMs(), leftAGap));
     }
     return List.copyOf(all);
+  }
+
+  private static Map<Integer, Long> earlierAheadMsAfter(SourceSettings old) {
+    Map<Integer, Long> all = new HashMap<>(old.earlierAheadMs());
+    all.put(old.version(), old.source().timing().maxAheadMs());
+    return Map.copyOf(all);
   }
 
   private static Map<String, Long> widenedBy(

@@ -17,6 +17,7 @@ import obligo.formats.Json;
  * @param widenedBy for a type, the id of the last version that made such events of records which it
  *     had passed over
  * @param former a topic's settings before each change, oldest first
+ * @param earlierAheadMs the {@code max_ahead} of each of its earlier settings, by their version
  */
 public record SourceSettings(
     Source source,
@@ -26,7 +27,21 @@ public record SourceSettings(
     long lastGapId,
     long addedAtMs,
     Map<String, Long> widenedBy,
-    List<Former> former) {
+    List<Former> former,
+    Map<Integer, Long> earlierAheadMs) {
+  /** For settings whose {@code max_ahead} has never been another. */
+  public SourceSettings(
+      Source source,
+      Json written,
+      int version,
+      long versionId,
+      long lastGapId,
+      long addedAtMs,
+      Map<String, Long> widenedBy,
+      List<Former> former) {
+    this(source, written, version, versionId, lastGapId, addedAtMs, widenedBy, former, Map.of());
+  }
+
   /**
    * Settings that a topic's messages were written for, until a change was made.
    *
@@ -63,6 +78,14 @@ public record SourceSettings(
 
   public Note noteIn(long history) {
     return version == 1 ? Note.FIRST : new Note(version, lastGapId, history);
+  }
+
+  /** The greatest {@code max_ahead} of its settings from that version's on. */
+  public long mostAheadMsSince(int since) {
+    return earlierAheadMs.entrySet().stream()
+        .filter(it -> it.getKey() >= since)
+        .mapToLong(Map.Entry::getValue)
+        .reduce(source.timing().maxAheadMs(), Math::max);
   }
 
   public boolean isAdded() {

@@ -170,6 +170,18 @@ class SourceChangeTest {
     assertThat(history.under(history.rulebook().upTo(1)).at(0).orElseThrow().version()).isOne();
   }
 
+  @Test
+  void eachMaxAheadIsKeptForAJournalThatIsOlderThanItsChange() {
+    for (String ahead : List.of("4m", "10s", "5s")) {
+      String next = FIRST.replace("'id': '/n'", "'id': '/n', 'max_ahead': '" + ahead + "'");
+      assertThat(apply(next, NODES, "c")).hasSize(1);
+    }
+
+    assertThat(List.of(1, 2, 3, 4))
+        .map(history.at(0).orElseThrow()::mostAheadMsSince)
+        .containsExactly(240_000L, 240_000L, 10_000L, 5000L);
+  }
+
   private List<SourceChange> apply(String sources, List<String> nodes, String... tills) {
     String text = sources.replace('\'', '"');
     RuleSet base = history.rulebook().newest();

@@ -80,6 +80,9 @@ final class SourceTerm {
       return List.of();
     }
 
+    /** See {@link SourceSettings#mostAheadMsSince}. */
+    long mostAheadMsSince(int version);
+
     /** Whether those may be outdated: say, the journal's are later and may not have been undone. */
     default boolean mustWaitFor(SourceSettings.Note noted) {
       return false;
@@ -161,6 +164,7 @@ final class SourceTerm {
       return;
     }
     source.notePutBack(monitor.lostUntilMs());
+    doubtWhatWasDatedAhead(monitor.lostUntilMs());
     savedMs = source.lastServedMs();
     if (monitor.hasPast()) {
       source.noteUnknownPast(nowMs);
@@ -240,13 +244,19 @@ final class SourceTerm {
 
   private void noteLostPosts(long nowMs) {
     source.noteForgottenRecords(nowMs);
-    source.doubtWhatWasDatedAhead(nowMs);
+    doubtWhatWasDatedAhead(nowMs);
+  }
+
+  /** A lost post may have been taken by any settings since the last that the journal has noted. */
+  private void doubtWhatWasDatedAhead(long takenUntilMs) {
+    long mostAheadMs = monitor.mostAheadMsSince(source.notedSettings().version());
+    source.doubtWhatWasDatedAhead(takenUntilMs, mostAheadMs);
   }
 
   /** It is saved at once, since the next leader may find no sign of it. */
   private void noteRestore(long untilMs, long nowMs) {
     source.noteRestore(untilMs);
-    source.doubtWhatWasDatedAhead(untilMs);
+    doubtWhatWasDatedAhead(untilMs);
     var nothing = new LiveSource.Post(LiveSource.NO_WRITER, List.of(), nowMs, 0, false);
     take(nothing, nowMs, new CompletableFuture<>());
   }

@@ -163,6 +163,11 @@ record SourceTerms(
     }
 
     @Override
+    public long mostAheadMsSince(int version) {
+      return own.mostAheadMsSince(version);
+    }
+
+    @Override
     public boolean mustWaitFor(SourceSettings.Note noted) {
       // A term notes in the journal to which history its changed settings belong.
       return (own.version() > 1 && !knowsItsHistory()) || mayBeBehind(noted);

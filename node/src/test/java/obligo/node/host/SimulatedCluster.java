@@ -157,8 +157,15 @@ final class SimulatedCluster {
 
   /** Takes the first writer out of the list, by a change that itself leaves no gap. */
   void takeOut(String writer) {
-    SourceSettings next = settingsOf(firstSettings.replace("'" + writer + "', ", ""), List.of());
-    settings = new SourceSettings(next.source(), next.written(), 2, 1, 0, 0, Map.of(), List.of());
+    changeWithNoGap(firstSettings.replace("'" + writer + "', ", ""));
+  }
+
+  /** A restore keeps this change. */
+  void changeWithNoGap(String members) {
+    SourceSettings next = settingsOf(members, List.of());
+    var earlier = Map.of(1, source.timing().maxAheadMs());
+    settings =
+        new SourceSettings(next.source(), next.written(), 2, 1, 0, 0, Map.of(), List.of(), earlier);
     if (leader != null) {
       depose();
     }
@@ -586,6 +593,11 @@ final class SimulatedCluster {
     @Override
     public long lostUntilMs() {
       return lostUntilMs;
+    }
+
+    @Override
+    public long mostAheadMsSince(int version) {
+      return settings.mostAheadMsSince(version);
     }
 
     @Override

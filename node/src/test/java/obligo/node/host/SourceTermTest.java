@@ -10,6 +10,7 @@ import obligo.model.DelayedEvent;
 import obligo.node.host.SimulatedCluster.Request;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SourceTermTest {
@@ -45,9 +46,9 @@ class SourceTermTest {
         .matches(gaps -> gaps.isEmpty() == isInTurn);
   }
 
-  @ParameterizedTest(name = "by {0}")
-  @ValueSource(strings = {"a restore", "lost_until"})
-  void aLostRecordThatWasDatedAheadIsInAGap(String way) {
+  @ParameterizedTest(name = "by {0}, lowered: {1}")
+  @CsvSource({"a restore, false", "lost_until, false", "a restore, true", "lost_until, true"})
+  void aLostRecordThatWasDatedAheadIsInAGap(String way, boolean isMaxAheadLowered) {
     var cluster = new SimulatedCluster(time, TIMED + ", 'writers': ['w']");
     idleFor(cluster, 20);
     Runnable backup = cluster.journal.backUp();
@@ -55,6 +56,9 @@ class SourceTermTest {
     String sale = SimulatedWriter.line("sale", 1, aheadMs);
     cluster.send(cluster.leadersNumber(), new Request("w", sale, 0, 0, false, ""), _ -> {});
     time.runFor(1000);
+    if (isMaxAheadLowered) {
+      cluster.changeWithNoGap(TIMED + ", 'writers': ['w'], 'max_ahead': '5s'");
+    }
     if (way.equals("a restore")) {
       cluster.restore(backup, 1000);
     } else {
