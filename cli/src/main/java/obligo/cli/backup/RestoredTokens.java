@@ -3,6 +3,7 @@ package obligo.cli.backup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -34,15 +35,20 @@ final class RestoredTokens {
 
   void withdrawRevoked(Secrets restored, boolean isTrial) throws IOException {
     Tokens tokens = restored.tokens();
-    DurableFiles.replaceSecret(
-        tokens.file().resolveSibling(Tokens.EVER_LISTED), Files.readString(tokens.file()));
     List<Path> lineage = takeLineage(restored);
-    boolean isWhole = !lineage.isEmpty();
+    List<Path> remaining = new ArrayList<>();
     for (Path file : lineage) {
-      isWhole &= isAnother(file, tokens);
+      if (isAnother(file, tokens)) {
+        remaining.add(file);
+      }
     }
-    if (isWhole && !isTrial) {
-      isWhole = noteSuccessor(lineage.getLast(), tokens);
+    boolean isWhole = !lineage.isEmpty() && remaining.equals(lineage);
+    // A cluster whose folder is gone may have revoked any token, even one that this backup lacks.
+    Path listed = isWhole || remaining.isEmpty() ? tokens.file() : remaining.getFirst();
+    DurableFiles.replaceSecret(
+        tokens.file().resolveSibling(Tokens.EVER_LISTED), Files.readString(listed));
+    if (!remaining.isEmpty() && !isTrial) {
+      isWhole &= noteSuccessor(remaining.getLast(), tokens);
     }
     List<Path> witnesses = newest != null ? List.of(newest) : isWhole ? lineage : List.of();
     if (!witnesses.isEmpty()) {

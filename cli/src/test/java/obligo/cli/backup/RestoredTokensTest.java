@@ -88,6 +88,27 @@ class RestoredTokensTest {
     assertThat(workAfterReplacing("third")).containsExactly(reader);
   }
 
+  @Test
+  void aRestoreThatWasThrownAwayHidesNoLaterOneAndLetsNoTokenBackIn() throws Exception {
+    String older = new BackupFolder(folder.resolve("backups")).names().getLast();
+    Grant later = new Grant.Ledger("bank");
+    issued = List.of(issued.get(0), issued.get(1), tokens("old").issue(later));
+    try (var _ = new Shop(folder.resolve("old"))) {
+      assertThat(new CommandLine(new BackupCommand()).execute(at("backups"), "--data", at("old")))
+          .isZero();
+    }
+    assertThat(workAfterReplacing("first")).containsExactly(reader, ledger, later);
+    assertThat(tokens("first").revoke(later)).isOne();
+    Folders.delete(folder.resolve("first"));
+    var options = Stream.of("--gone", "local", "--backup", older, "--none-revoked");
+    assertThat(workAfter("second", options)).containsExactly(reader, ledger);
+
+    assertThat(workAfterReplacing("third")).containsExactly(reader, ledger);
+
+    assertThat(RestoredTokens.lineageOf(tokens("old").file()))
+        .containsExactly(tokens("old").file(), tokens("second").file(), tokens("third").file());
+  }
+
   private List<Grant> workAfterReplacing(String target) {
     return workAfter(target, Stream.of("--gone", "local"));
   }
