@@ -3,6 +3,8 @@ package obligo.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -10,7 +12,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import obligo.formats.Json;
+import obligo.golden.KnownBug;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Timetable;
 import org.junit.jupiter.api.Test;
@@ -92,13 +96,29 @@ class NewStatesTest {
       var answer = NewFieldsTest.post(cluster, 1, rules, NODES, /* isDryRun= */ false);
       assertThat(answer.statusCode()).as(answer.body()).isEqualTo(200);
 
-      List<HttpResponse<String>> shown = new ArrayList<>();
-      Await.until(
-          "the rules are shown",
-          () -> shown.add(cluster.get("c", "/v1/rules")) && shown.getLast().statusCode() == 200);
-      Json added = Json.parse(shown.getLast().body()).get("versions").elements().getLast();
-      assertThat(added.get("restatements_from").integer())
+      assertThat(newestVersion(cluster).get("restatements_from").integer())
           .isEqualTo(ahead.toEpochMilli() / 100 + 1);
+    }
+  }
+
+  @Test
+  @KnownBug(value = "late-5", fails = "the first epoch whose restatement counts", race = true)
+  void norDoesOneThatIsSavedWhileTheChangeIsMade(@TempDir Path folder) throws IOException {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT, "event ask()").startAll();
+        var _ = silence(cluster, "log-2")) {
+      save(cluster, "{'node':'a','epoch':0,'through':2999}");
+      var change = CompletableFuture.supplyAsync(() -> apply(cluster), Thread::startVirtualThread);
+      long savedBefore = 3000;
+      for (long epoch = 3000; !change.isDone(); epoch++) {
+        save(cluster, "{'node':'a','epoch':%d,'restate':true}".formatted(epoch));
+        savedBefore =
+            newestVersion(cluster).get("version").integer() == 1 ? epoch + 1 : savedBefore;
+      }
+      var _ = change.join();
+
+      assertThat(newestVersion(cluster).get("restatements_from").integer())
+          .as("the first epoch whose restatement counts")
+          .isGreaterThanOrEqualTo(savedBefore);
     }
   }
 
@@ -113,6 +133,21 @@ class NewStatesTest {
           "the change is refused",
           () -> cluster.send(change).body().contains("a does not say how far its journal is"));
     }
+  }
+
+  /** Each look at the cluster then waits for that process, after the others have answered. */
+  private static ServerSocket silence(LocalServers cluster, String process) throws IOException {
+    cluster.stop(process);
+    int port = cluster.deployment().process(process).ports().http();
+    return new ServerSocket(port, 1000, InetAddress.getLoopbackAddress());
+  }
+
+  private static Json newestVersion(LocalServers cluster) {
+    List<HttpResponse<String>> shown = new ArrayList<>();
+    Await.until(
+        "the rules are shown",
+        () -> shown.add(cluster.get("c", "/v1/rules")) && shown.getLast().statusCode() == 200);
+    return Json.parse(shown.getLast().body()).get("versions").elements().getLast();
   }
 
   private static long apply(LocalServers cluster) {
