@@ -61,7 +61,8 @@ final class ElectionTimer {
     } catch (IOException e) {
       LOG.debug("{} could not stand", peers, e);
     }
-    return stepNanos;
+    // It may be our own link that is narrow, and then the refusals take room on it.
+    return member.followed().awaitedIn(term, silence).isPresent() ? timeoutNanos / 2 : stepNanos;
   }
 
   /** The other follower says yes only if it misses the leader too, and is not ahead of us. */

@@ -30,6 +30,7 @@ final class FailureDetector {
   private final Map<Integer, Integer> slowdowns = new ConcurrentHashMap<>();
   private final Map<Integer, Long> heardNanos = new ConcurrentHashMap<>();
   private final Map<Integer, CompletableFuture<?>> lastProbes = new ConcurrentHashMap<>();
+  private final LinkPatience linkPatience;
   private volatile boolean isResting;
   private int toldSlowdown = 1;
   private long toldNanos = System.nanoTime();
@@ -38,6 +39,7 @@ final class FailureDetector {
     this.peers = peers;
     this.health = health;
     this.timeout = electionTimeout;
+    this.linkPatience = new LinkPatience(electionTimeout, System.nanoTime());
   }
 
   /** The longest that {@link #isThere} waits: for a round trip and a delayed acknowledgement. */
@@ -84,6 +86,21 @@ final class FailureDetector {
     int stretch = Math.max(LEAST_STRETCH, Math.ceilDiv(slowdown(), COLLECTIONS_IN_A_TIMEOUT));
     return stillNanos > stretch * timeout.toNanos()
         || (silenceNanos > longestSilence().toNanos() && !mayBeOnTheirWay.getAsBoolean());
+  }
+
+  /** Whether a leader that is not overdue has been so only thanks to its link for too long. */
+  boolean isItsLinkTooSlow(int seat, long silenceNanos) {
+    return silenceNanos > longestSilence().toNanos()
+        && linkPatience.runsOut(seat, silenceNanos, System.nanoTime());
+  }
+
+  /** Whether a leader's link is narrow and moving, and should still be waited for. */
+  boolean bearsWithItsLink(int seat) {
+    return linkPatience.bearsWith(seat, System.nanoTime()) && hasJustSentBytes(seat);
+  }
+
+  boolean wasSeatZerosLinkTooSlow() {
+    return linkPatience.doesSeatZeroRest(System.nanoTime());
   }
 
   /** Completes once a leader has had the time to send a heartbeat, and that has had to arrive. */

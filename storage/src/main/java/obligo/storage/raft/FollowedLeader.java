@@ -40,15 +40,22 @@ final class FollowedLeader {
 
   /**
    * Whether the leader of that term should be waited for after such a silence. Finding out takes up
-   * to {@link FailureDetector#probeTime}, and a no stands until the leader is heard again.
+   * to {@link FailureDetector#probeTime}, and a probe's no stands until the leader is heard again.
    */
   boolean isMerelySlow(long term, long silenceNanos) {
     Leader leader = last;
-    if (!isAwaited(leader, term, silenceNanos)) {
+    if (!isAwaited(leader, term, silenceNanos)
+        || detector.isItsLinkTooSlow(leader.seat, silenceNanos)) {
       return false;
     }
     var _ = allowanceFor(leader);
     return detector.isThere(leader.seat, pulse -> pulse.termLed() == term) || !giveUpOn(leader);
+  }
+
+  /** Ratis would back a candidate after any silence, so one follower's patience would decide. */
+  boolean isAwaitedOverANarrowLink(long term, long silenceNanos) {
+    Leader leader = last;
+    return detector.bearsWithItsLink(leader.seat) && isAwaited(leader, term, silenceNanos);
   }
 
   private boolean isAwaited(Leader leader, long term, long silenceNanos) {

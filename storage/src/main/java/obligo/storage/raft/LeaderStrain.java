@@ -11,8 +11,6 @@ import obligo.storage.ProcessHealth;
 final class LeaderStrain {
   private static final int BEHIND_IN_ELECTION_TIMEOUTS = 32;
   private static final int HUNG_IN_ELECTION_TIMEOUTS = 100;
-  private static final int FIRST_REST_IN_ELECTION_TIMEOUTS = 100;
-  private static final int LONGEST_REST_IN_FIRST_RESTS = 16;
 
   /** A longer time between two reviews was a pause, which says nothing of the work. */
   private static final int LONGEST_ROUND_IN_ELECTION_TIMEOUTS = 2;
@@ -33,16 +31,15 @@ final class LeaderStrain {
   record Signs(boolean leads, Duration inStep, Duration uncommitted, int slowdown) {}
 
   private final long timeoutNanos;
+  private final Rest rest;
   private long reviewedNanos;
   private long behindNanos;
-  private long restNanos;
-  private long restEndsNanos;
   private volatile boolean isHung;
 
   LeaderStrain(Duration electionTimeout, long nowNanos) {
     timeoutNanos = electionTimeout.toNanos();
     reviewedNanos = nowNanos;
-    restEndsNanos = nowNanos;
+    rest = new Rest(electionTimeout, nowNanos);
   }
 
   /** Returns whether it should give the lead to a seat that {@link #couldRelieve} it. */
@@ -66,22 +63,15 @@ final class LeaderStrain {
     return heir.isReady() && (isHung ? heir.hasRoom() : heir.hasAmpleRoom());
   }
 
-  /**
-   * Its machine may have room only because the lead has gone. So it rests, and twice as long as
-   * last time if it could not keep the lead after that.
-   */
+  /** Its machine may have room only because the lead has gone. So it rests. */
   void noteHandedOver(long nowNanos) {
-    long first = FIRST_REST_IN_ELECTION_TIMEOUTS * timeoutNanos;
-    long longest = LONGEST_REST_IN_FIRST_RESTS * first;
-    restNanos =
-        nowNanos - restEndsNanos < longest ? Math.clamp(2 * restNanos, first, longest) : first;
-    restEndsNanos = nowNanos + restNanos;
+    rest.begin(nowNanos);
     behindNanos = 0;
   }
 
   /** Meanwhile it can still be elected, and relieve a leader that is unfit or about to stop. */
   boolean isResting(long nowNanos) {
-    return nowNanos - restEndsNanos < 0;
+    return rest.lasts(nowNanos);
   }
 
   /** Any thread may call this. */

@@ -82,7 +82,9 @@ final class Succession {
       LOG.warn(
           "{} was far behind, since its process is short of cores or its monitor hangs", peers);
       strain.noteHandedOver(System.nanoTime());
-    } else if (peers.seat() != 0 && isTimeToHandBack(ledNanos, member.isHostCatchingUp())) {
+    } else if (peers.seat() != 0
+        && isTimeToHandBack(ledNanos, member.isHostCatchingUp())
+        && doLinksAllowHandingBack(member)) {
       var self = new StandIn(ledNanos, peers.detector().ownSlowdown(), member.isHostCatchingUp());
       boolean _ =
           handTo(
@@ -92,6 +94,13 @@ final class Succession {
               heir -> hasItsTurn(isWorthHandingBack(heir, self), System.nanoTime()));
     }
     peers.detector().setResting(strain.isResting(System.nanoTime()));
+  }
+
+  /** A handover would drop a long command that is on its way. */
+  private boolean doLinksAllowHandingBack(Member member) {
+    return !peers.detector().wasSeatZerosLinkTooSlow()
+        && !(signsOf(member).uncommitted().toNanos() > steadyNanos
+            && member.awaitsEntriesOnTheirWay());
   }
 
   /**
