@@ -35,3 +35,29 @@ A sender cannot see how far its bytes have got. Its kernel's counters would say 
 A connection used to refuse frames once 2 MiB waited. One set's window could fill that, and then other sets' heartbeats and replies were dropped. The port of copies now takes 16 MiB. Each set still has at most one window waiting.
 
 No answer's safety rests on any of this. It only decides when to give up.
+
+## A bound on the wait
+
+With no bound, [a leader whose own link had degraded](bugs/a-leader-behind-a-degraded-link.md) was never replaced. Only the last option was built.
+
+| option | why not |
+| --- | --- |
+| A plain limit | A command whose leader falls before its last piece is dropped. Where all links are narrow, a long one would never be saved. |
+| A handover | No follower is level. |
+| `LeaderStrain` steps down after 20 s behind, if both paths are full | This was the first guess. But the followers would learn of it only through the same queue, which is then about as long again. |
+| The followers measure the link between them | Only this would spare every needless election. It needs a new call and bulk traffic, and is still open. |
+| **The followers stop waiting, once** | Chosen. |
+
+`LinkPatience` adds up the silences that only the link excuses, less the time between them. At 32 election timeouts the follower stands. So it deposes no leader that would have stayed before H302's fix. If the next leader is late too, the follower waits without a bound, until its sum has run down to nothing. A follower sends little, so nobody can tell whether seat 0's link has mended. It rests as a starved leader does, and is then tried again. A stand-in does not hand back while a long command is on its way.
+
+**A wrong guess.** The first version took it that an election needs both followers to have lost patience. But Ratis backs a candidate after any silence of one timeout. The deposed leader, whose patience is fresh, could then have deposed its successor, and so on for ever. Reading the code showed this, and no run did. Now a follower that still bears with a narrow link refuses a pre-vote.
+
+One run of each, with real processes on four busy cores:
+
+| case | result |
+| --- | --- |
+| One process sends 1 Mbit/s and needs 2.6, for 220 s | Replaced within 30 s. It got the lead back after a minute, lost it within 30 s, and was still resting at the end. |
+| All three are so limited, for 240 s | One election and one return to seat 0, then none in the last 170 s. |
+| All three send 1 Mbit/s, and one request has 12 MiB | Saved after 87 s, with one election. |
+| H302's three reproductions | As before: 11 s and 9 s with no election, and the follower caught up. |
+| All six processes share one core, with more events than they can take, for 100 s | No election, though the node fell 50 s behind. |
