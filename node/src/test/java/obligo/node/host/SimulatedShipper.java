@@ -67,7 +67,9 @@ final class SimulatedShipper extends SimulatedWriter {
 
   private void flush() {
     List<Sale> sales = sell(Math.max(200, time.nowMs() - disorderMs), habits.isSeldom ? 1 : 0);
-    if (habits.ticks || !sales.isEmpty()) {
+    // To its node, a loss that goes unnoticed is one of its pauses.
+    boolean seemsToPause = time.nowMs() < dropsUntilMs && dropsUnnoticed;
+    if (!seemsToPause && (habits.ticks || !sales.isEmpty())) {
       longestPauseMs =
           Math.max(longestPauseMs, lastRecordMs == 0 ? 0 : time.nowMs() - lastRecordMs);
       lastRecordMs = time.nowMs();
