@@ -14,4 +14,6 @@ Recorded by a model that [attacked changed sources](../attacking-changes-and-map
 | Pass records over only on a recent word that names the newest change of sources, and answer the change once older words have expired | It only moves the moment to 6 s after the change, when `apply` has mostly returned. A record that is misread, and not passed over, escapes it |
 | Turn the epochs since the change into gaps once the node hears | They are sealed, and other nodes have judged by them |
 
+None of these has been built. It was listed as an assumption for a while, but only a switch *before* the change is beyond any design. One between the change and the node's hearing of it is a bug, so it is a known issue. The first option is the one to try: [all verdicts stop without the control log](limits-that-only-the-journal-had.md#the-control-log) anyway, so it costs less than it seems. The change would then have to be answered only once older words have expired.
+
 **Test.** `SourceTermTest.aRecordThatFitsOnlySettingsWhichTheNodeHasYetToHearOfIsNotSealedOver`, marked `unheard-source`.

@@ -10,7 +10,7 @@ These were recorded as limits of earlier fixes. A model looked at each again at 
 - It would be added at the next upgrade, when 0.3.0 has already judged by those posts. It could help only instances that are still open.
 - Until their windows have passed the loss, every count at that node whose verdict one event could change would be `undecided`, though few posts were repeats, or none.
 
-It has no test, since what is stored is the same as for two true events.
+The marked test is `RelocationTest.norIfAnEarlierReleaseSavedItAsOnTime` (`K13`). It asks for `undecided`, since what is stored is the same as for two true events.
 
 ## K15: a straggler that is read again with no bookmark
 

@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import obligo.formats.BatchBytes;
 import obligo.formats.ByteReader;
+import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.DelayedEvent;
 import obligo.model.Event;
@@ -205,6 +206,19 @@ class RelocationTest {
               return codec.readFromJournal(10, new ByteReader(ofLevel9));
             });
     assertThat(nodes.verdicts).containsExactly(UNDECIDED);
+  }
+
+  @Test
+  @KnownBug(value = "K13", fails = "a count that may have the capture twice")
+  void norIfAnEarlierReleaseSavedItAsOnTime() {
+    Batch onTime = Batch.sealed(74, events(CAPTURE, 1, 2));
+    var nodes =
+        judgeACaptureThatIsReadAgain(
+            100, codec -> codec.readFromJournal(10, new ByteReader(codec.encode(onTime))));
+    assertThat(nodes.verdicts).hasSize(1);
+    assertThat(nodes.verdicts)
+        .as("a count that may have the capture twice")
+        .containsExactly(UNDECIDED);
   }
 
   private static StoringCluster judgeACaptureThatIsReadAgain(int window) {
