@@ -11,7 +11,7 @@ Each run had a fresh seed and four cores. The runs that [the last check](the-las
 | 0.3.0 | `crash-money`, `disk-stored`, `move`, `growth`, `crash-mapped`, `jabs-random`, `rotate` |
 | `0705e807` | `kafka`, `jabs-money`, `crash-stored`, `storm-money` |
 | `6b0685cc` | `amend-exact`, `loss-random` |
-| `6a6738c8` | `storm-lanes`, `replace` |
+| `6a6738c8` | `storm-lanes`, `replace`, `return` |
 
 | run | build | seed | what failed | outcome |
 | --- | --- | --- | --- | --- |
@@ -26,7 +26,7 @@ The oracle takes an added state's `restatements_from` from the answer of `apply`
 ## Attacks on the fixes
 
 Each batch of fixes was read and attacked by a model that had not written it. That was worth more than any other check: **of 24 finds, 13 were regressions**, and most of those gave false verdicts or needless gaps.
-Nearly all were in the guesses of sources that are not exact, where each new rule that excuses or doubts a hole was wrong for some other writer. The core's fixes and the catching up of replicas lost nothing and gave no wrong verdict.
+Nearly all were in the guesses of sources that are not exact, where each new rule that excuses or doubts a hole was wrong for some other writer. The fixes of the last ten finds have had no such attack. The core's fixes and the catching up of replicas lost nothing and gave no wrong verdict.
 
 ## A test that failed on full cores
 
