@@ -22,14 +22,14 @@ A model read the manual at 67d68aa7, and listed 28 places where it admits a wron
 | 14 | The example of a deployment has one site | Mended | It has three, and so `--journal sites`. One site stays legal, since no design outlasts the loss of all copies |
 | 15 | Records of undeclared types are dropped, with no alert | The alert is added. The rest is **open** | `ObligoRecordsPassedOver` fires if a node has never saved an event, or abruptly saves none. One renamed type among several equals a log line that no rule reads. The answer and `status` count them, and near misses are refused |
 | 16 | A cluster of 0.2.0 deletes verdicts at half a disk | Left as it is | That is a stored setting, and the default is to keep all. Overriding it would fill the disks of those who chose it. The changelog has the step, and a deleted cursor is refused. A full disk is loud |
-| 17 | Two ordinary faults stop a replica set | Issue 75 | K72 |
-| 18 | A node that is away fills journals | Issue 77 | Loud meanwhile |
+| 17 | Two ordinary faults stop a replica set | **Open** | A known issue, K72 |
+| 18 | A node that is away fills journals | **Open** | A known issue, K94. It is loud meanwhile |
 | 19 | One bad record halts a partition or a shipper | Loud | To go on gives up an event, so that needs the user's word: `skip`, or `"bad": "gap"`. `ObligoVerdictsHeldUp` pages |
 | 20 | A `WallClockWriter` that stops holds its node | Loud. No design | A stopped writer equals one that is cut off with a backlog. One that is scaled away now ends with `close(last=True)`, and one that is taken out is given up (H310) |
 | 21 | Evidence goes after ten minutes | Left as it is | No verdict depends on it, and each `broken` keeps its trigger and reason. `ObligoLateMatch` reports a defect and pages at once, but ten minutes are short for that: raise `journal_retention_epochs` |
-| 22 | `accept-loss` gives up more than it must | Issue 78 | K30 to K32 |
+| 22 | `accept-loss` gives up more than it must | **Open** | Known issues, K30 to K32 |
 | 23 | `ops/alertmanager.yml` pages nobody | Mended | Alertmanager refuses it until it has addresses (`ShippedRoutesTest`). No design reaches the `group_interval` of a user's own file |
-| 24 | A backup holds secrets in the clear | **Open** | No wrong result or loss. Encryption is a feature. Forging with `digest_secret` is K69, in issue 78 |
+| 24 | A backup holds secrets in the clear | **Open** | No wrong result or loss. Encryption is a feature. Forging with `digest_secret` is K69 |
 | 25 | A client accepts a revoked certificate | No design | [A client that has no list cannot know](bugs/the-python-client-accepted-a-revoked-key.md). Whoever has the key would not send one |
 | 26 | The alerter sends evidence with no credentials | **Open** | No wrong result or loss. Credentials are a feature. The example now uses `https://` |
 | 27 | `--by` is not checked | **Open** | No wrong result or loss. A token has a role and no person, so a check is a feature |
