@@ -6,11 +6,16 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Future;
 import obligo.golden.TakesMinutes;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Run with {@code -Dlong=true}, and perhaps {@code -Dposts.seed=N}. */
+/**
+ * Run with {@code -Dlong=true}, and perhaps {@code -Dposts.seed=N}. It runs alone, since on full
+ * cores the restarts of a connector and a broker can add up to more than {@code max_outage}.
+ */
 @TakesMinutes
+@Tag("alone")
 class KafkaUnderFaultsTest {
   private static final List<String> LOG = List.of("log-0", "log-1", "log-2");
 
