@@ -78,6 +78,9 @@ final class Agenda {
 
   static final int LATE_NODES_A_PART = 2;
 
+  /** So many looks at a leg, a member or an open batch take one part. */
+  static final int LOOKS_A_PART = 4;
+
   private final Set<Group> groups = new LinkedHashSet<>();
   private final Set<Group> withGaps = new HashSet<>();
   private final List<RoutedBatch> open = new ArrayList<>();
@@ -90,6 +93,7 @@ final class Agenda {
   private final int cheapNames;
   private long overloadedUntilMs = Long.MIN_VALUE;
   private long workDone;
+  private long looks;
   private long rowsSearched;
   private long batchBytes;
   private long matchesHeld;
@@ -233,6 +237,10 @@ final class Agenda {
     workDone += parts;
   }
 
+  void chargeLooks(long count) {
+    looks += count;
+  }
+
   /** See {@link Router#rowsSearched}. */
   void countSearched(long rows) {
     rowsSearched += rows;
@@ -243,7 +251,7 @@ final class Agenda {
   }
 
   long workDone() {
-    return workDone / PARTS;
+    return (workDone + looks / LOOKS_A_PART) / PARTS;
   }
 
   /** When {@link #answer} has something to do. */
@@ -284,6 +292,7 @@ final class Agenda {
 
   /** Nearly all batches read nearly all groups, so to list each group's readers would cost more. */
   private void wakeDueBatches(long horizon) {
+    looks += open.size();
     open.removeIf(RoutedBatch::hasEnded);
     for (RoutedBatch batch : open) {
       if (batch.mayBeDue(horizon)) {
@@ -313,6 +322,7 @@ final class Agenda {
         list(batch);
       }
       workDone += batch.lateNodes() / LATE_NODES_A_PART;
+      looks += batch.takeLooks();
       if (batch.hasEnded()) {
         batchBytes -= batch.bytes;
         batch.bytes = 0;

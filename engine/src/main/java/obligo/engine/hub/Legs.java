@@ -36,6 +36,7 @@ final class Legs {
   private Leg[] legs = new Leg[SMALLEST];
   private long[] words = new long[SMALLEST * WIDTH];
   private int size;
+  private long looks;
 
   /** The last epoch whose silence some leg has heard of, at some node. */
   private long lead = -1;
@@ -71,6 +72,13 @@ final class Legs {
     return groups.length + words[0] + words[words.length / 2];
   }
 
+  /** How many legs, members and gaps it has looked at since the last call. */
+  long takeLooks() {
+    long taken = looks;
+    looks = 0;
+    return taken;
+  }
+
   void releaseAll() {
     while (size > 0) {
       release(size - 1);
@@ -82,6 +90,7 @@ final class Legs {
     for (int leg = size - 1; leg >= 0; leg--) {
       Group group = groups[leg];
       long last = words[leg * WIDTH + LAST];
+      looks += 1L + group.gaps().size();
       for (int i = 0; group.hasGaps() && i < group.gaps().size(); i++) {
         if (legs[leg].asks(group.gaps().get(i).node())) {
           gaps.accept(group.gaps().get(i));
@@ -116,6 +125,7 @@ final class Legs {
    */
   Coverage coverageByNode(Coverage told, int[] nodes) {
     List<Coverage.Late> late = new ArrayList<>();
+    looks += (long) nodes.length * (1 + size);
     for (int node : nodes) {
       long least = Epochs.FOREVER;
       for (int leg = 0; leg < size; leg++) {
@@ -136,6 +146,7 @@ final class Legs {
     told.late().forEach(was -> behind.add(was.node(), least));
     for (int leg = 0; leg < size; leg++) {
       for (Coverage.Late late : groups[leg].late()) {
+        looks++;
         long epoch = covered(leg, late.through());
         if (epoch >= least) {
           break;

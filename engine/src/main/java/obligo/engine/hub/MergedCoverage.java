@@ -22,6 +22,10 @@ final class MergedCoverage {
   static final long PATIENCE_MS = 80;
 
   private static final long EPOCH_MS = 100;
+
+  /** Members lie side by side in arrays. */
+  private static final int MEMBERS_A_LOOK = 8;
+
   private static final Comparator<Coverage.Late> BY_NODE =
       Comparator.comparingInt(Coverage.Late::node);
 
@@ -163,6 +167,7 @@ final class MergedCoverage {
   }
 
   private Coverage merge(long present, long horizon) {
+    agenda.chargeLooks(members.length / MEMBERS_A_LOOK);
     long least = leastAwaited();
     // Members that have ended must not make all the others late for ever.
     common =

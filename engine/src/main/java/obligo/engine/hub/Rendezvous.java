@@ -233,6 +233,7 @@ final class Rendezvous implements Legs.Leg {
         ownGroups.get(i).advance(places.getInt(i), through, reach);
       }
       agenda.charge(rows);
+      agenda.chargeLooks(ownGroups.size());
       agenda.countSearched(rows);
     }
   }

@@ -46,6 +46,7 @@ final class RoutedBatch {
 
   private Coverage told = Coverage.NOTHING;
   private long due;
+  private long gapsTaken;
 
   private boolean isAwake;
   private boolean ended;
@@ -141,6 +142,13 @@ final class RoutedBatch {
     return told.late().size();
   }
 
+  /** What its legs and gaps have cost since the last call: see {@link Agenda#LOOKS_A_PART}. */
+  long takeLooks() {
+    long looks = legs.takeLooks() + gapsTaken * Agenda.LOOKS_A_PART;
+    gapsTaken = 0;
+    return looks;
+  }
+
   boolean hasEnded() {
     return ended;
   }
@@ -159,6 +167,7 @@ final class RoutedBatch {
 
   /** Takes a gap, of which another leg may have told all or some. */
   void add(Gap gap) {
+    gapsTaken++;
     boolean isOutside =
         gap.to() < rows.firstEpoch()
             || (gap.from() > rows.lastEpoch() && gap.to() < Epochs.FOREVER);

@@ -236,7 +236,7 @@ public class AskedBatch implements Peers.Listener {
     return !obligations.isMixed() || Arrays.binarySearch(obligations.nodesOf(row), node) >= 0;
   }
 
-  /** Gives a slot what an obligation's answers say of some epochs. Returns the matches walked. */
+  /** Gives a slot what an obligation's answers say of some epochs. Returns the facts walked. */
   public int copyTo(Facts facts, int slot, Lookup lookup, int row, long from, long to) {
     // Coverage speaks only for the obligation's window, which may be shorter than the lookup's.
     long heard = Math.min(through, Math.min(to, obligations.to(row)));
@@ -255,7 +255,7 @@ public class AskedBatch implements Peers.Listener {
       }
     }
 
-    int walked = 0;
+    int walked = gaps.size();
     for (int at = newestOf(row); at != NONE; at = kept.earlier(at), walked++) {
       long epoch = kept.rows.epoch(at);
       if (epoch >= from && epoch <= to) {

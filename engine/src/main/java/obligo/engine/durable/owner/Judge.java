@@ -40,6 +40,9 @@ final class Judge {
   /** An instance is folded once it has so many matches, and then whenever they have doubled. */
   private static final int LEAST_MATCHES_TO_FOLD = 16;
 
+  /** To read so many members or gaps costs as much as one match. */
+  private static final int MEMBERS_A_MATCH = 8;
+
   private static final String NEVER_ASKED =
       "an earlier release stored it without asking a node that it reads";
 
@@ -121,7 +124,11 @@ final class Judge {
 
   /** Ends the last judgement, and returns what it cost, in readings of a small row. */
   int finish() {
-    long small = known.matches + facts.workOnStandIns() - standInsBefore;
+    long small =
+        known.matches
+            + known.membersAndGaps / MEMBERS_A_MATCH
+            + facts.workOnStandIns()
+            - standInsBefore;
     int work = 1 + known.steps.size() + (int) (small / Weight.WORK_A_ROW);
     known.releaseMemory();
     return work;

@@ -48,6 +48,9 @@ final class StoredFacts {
   /** How many matches it has read. */
   int matches;
 
+  /** How many members and gaps. */
+  int membersAndGaps;
+
   /** Whether some step has yet to be included by a cursor, so that the store lacks its facts. */
   boolean hasNewSteps;
 
@@ -86,6 +89,7 @@ final class StoredFacts {
     states.clear();
     ofKeepers.clear();
     matches = 0;
+    membersAndGaps = 0;
     hasNewSteps = false;
     firstMissingCause = null;
     isNeverAsked = false;
@@ -207,6 +211,7 @@ final class StoredFacts {
     for (int at = 0; at < place.size(); at++) {
       AskedSource source = place.get(at);
       Frontier own = source.heard().through(row.id);
+      membersAndGaps += known.get(at).least() < furthest ? source.nodes().length : 0;
       if (source.offsetOfNodes() == 0) {
         addLate(late, source.nodes(), known.get(at), furthest);
       } else if (early == null && lookup.need() != Need.ANY) {
@@ -245,6 +250,7 @@ final class StoredFacts {
   }
 
   private void addGaps(Lookup lookup, int slot, List<Gap> gaps, Frontier through) {
+    membersAndGaps += gaps.size();
     for (Gap gap : lookup.query() instanceof Query.Events ? gaps : List.<Gap>of()) {
       facts.gap(
           slot,
