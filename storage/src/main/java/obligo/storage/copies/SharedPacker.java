@@ -2,6 +2,8 @@ package obligo.storage.copies;
 
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,21 +21,43 @@ public final class SharedPacker {
   @SuppressWarnings("ArrayRecordComponent") // These are never compared.
   private record Kept(byte[] packed, Feed sentTo) {}
 
+  /** A packer that works as hard as its own budget allows. */
+  private final class Stream {
+    private final Packer packer = new Packer(layout);
+    private final PackingBudget budget = new PackingBudget(nanoTime, followersSlowdown);
+
+    void beginAfresh() {
+      packer.beginAfresh();
+    }
+
+    byte[] pack(byte[] entry) {
+      byte[] packed = packer.pack(entry, budget.begin());
+      budget.end();
+      return packed;
+    }
+  }
+
   private final @Nullable EventLayout layout;
-  private final Packer shared;
+  private final LongSupplier nanoTime;
+  private final IntSupplier followersSlowdown;
+  private final Stream shared;
   private final NavigableMap<Long, Kept> kept = new TreeMap<>();
   private long keptBytes;
   private long nextIndex = NONE;
   private long lastBeginning = NONE;
 
-  public SharedPacker(@Nullable EventLayout layout) {
+  /** The last two are for each stream's {@link PackingBudget}. */
+  public SharedPacker(
+      @Nullable EventLayout layout, LongSupplier nanoTime, IntSupplier followersSlowdown) {
     this.layout = layout;
-    this.shared = new Packer(layout);
+    this.nanoTime = nanoTime;
+    this.followersSlowdown = followersSlowdown;
+    this.shared = new Stream();
   }
 
   /** What one follower is sent. It is for one thread. */
   public final class Feed {
-    private final Packer own = new Packer(layout);
+    private final Stream own = new Stream();
     private long expected = NONE;
     private boolean isSharing;
 

@@ -52,6 +52,11 @@ final class FailureDetector {
     return slowdowns.values().stream().reduce(ownSlowdown(), Math::max);
   }
 
+  /** How many times slower than this process the slowest of the group is. */
+  int slowdownOfOthers() {
+    return Math.max(1, slowdown() / ownSlowdown());
+  }
+
   int ownSlowdown() {
     return Math.min(health.slowdown(), Pulse.MOST_SLOWDOWN);
   }

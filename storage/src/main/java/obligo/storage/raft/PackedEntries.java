@@ -2,6 +2,7 @@ package obligo.storage.raft;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.storage.copies.EventLayout;
@@ -66,9 +67,15 @@ final class PackedEntries {
 
   private record Leading(Object leadership, SharedPacker packer) {}
 
+  private final IntSupplier followersSlowdown;
   private final Map<Integer, Reader> readers = new HashMap<>();
   private @Nullable EventLayout layout;
   private @Nullable Leading leading;
+
+  /** See {@link FailureDetector#slowdownOfOthers}. */
+  PackedEntries(IntSupplier followersSlowdown) {
+    this.followersSlowdown = followersSlowdown;
+  }
 
   synchronized void findEventsBy(EventLayout events) {
     layout = events;
@@ -78,7 +85,8 @@ final class PackedEntries {
   synchronized Writer newWriter(Object leadership) {
     readers.clear();
     if (leading == null || !leading.leadership.equals(leadership)) {
-      leading = new Leading(leadership, new SharedPacker(layout));
+      leading =
+          new Leading(leadership, new SharedPacker(layout, System::nanoTime, followersSlowdown));
     }
     return new Writer(leading.packer.newFeed());
   }

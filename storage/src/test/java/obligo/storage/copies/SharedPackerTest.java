@@ -6,14 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import obligo.model.BadInput;
 import org.junit.jupiter.api.Test;
 
 class SharedPackerTest {
-  private final SharedPacker packer = new SharedPacker(null);
+  private LongSupplier clock = () -> 0;
+  private final SharedPacker packer = new SharedPacker(null, () -> clock.getAsLong(), () -> 1);
   private final Follower first = new Follower();
   private final Follower second = new Follower();
   private int packings;
+  private int sentPlain;
 
   private final class Follower {
     final SharedPacker.Feed feed = packer.newFeed();
@@ -32,7 +36,9 @@ class SharedPackerTest {
 
     void take(int count) {
       for (int i = 0; i < count; i++) {
-        assertThat(unpacker.unpack(next, packNext())).isEqualTo(entry(next - 1));
+        byte[] packed = packNext();
+        sentPlain += (packed[0] & 3) == Packer.Form.PLAIN.ordinal() ? 1 : 0;
+        assertThat(unpacker.unpack(next - 1, packed)).isEqualTo(entry(next - 1));
       }
     }
 
@@ -98,6 +104,18 @@ class SharedPackerTest {
         default -> follower.take(random.nextInt(4));
       }
     }
+  }
+
+  @Test
+  void soMayTheyWhileTheLeaderIsShortOfTimeNowAndThen() {
+    var random = new Random(2);
+    var nanos = new AtomicLong();
+    // Now and then a tenth of a second passes, while an entry is packed or between two.
+    clock = () -> nanos.addAndGet(random.nextInt(4) == 0 ? 100_000_000 : 0);
+
+    followersMayLagRestartAndSkipAtWill();
+
+    assertThat(sentPlain).isGreaterThan(1000);
   }
 
   private void takeInTurn(int count) {
