@@ -29,6 +29,10 @@ public final class RatisClose {
     RaftServer.Division division = evicting(journal);
     RaftLog log = division.getRaftLog();
     division.getStateMachine().event().notifyLogFailed(new IOException("a sync failed"), null);
+    close(log);
+  }
+
+  private static void close(RaftLog log) throws IOException {
     try {
       log.close();
     } catch (ClosedChannelException _) {
@@ -62,7 +66,7 @@ public final class RatisClose {
       Thread.sleep(1);
     }
     RatisCache.stopEviction(log);
-    log.close();
+    close(log);
     // A sleep that is too short would only let the test pass without the worst moment.
     Thread.sleep(500);
     release.complete(null);
@@ -88,7 +92,7 @@ public final class RatisClose {
             .build();
     if (closesTheLog) {
       RatisCache.stopEviction(log);
-      log.close();
+      close(log);
     }
     var hasEnded = new AtomicBoolean();
     Thread.UncaughtExceptionHandler usual = Thread.getDefaultUncaughtExceptionHandler();
