@@ -149,6 +149,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [One control log](one-control-log.md)
 - [Adding nodes, fields and states to a running cluster](live-change.md)
 - [Changing sources through the control log](changing-sources.md)
+- [Journals promise to wait for a change](promises-to-a-change.md)
 - [Attacking changed sources and mappings](attacking-changes-and-mappings.md)
 - [Starting rules without their history](starting-rules-now.md)
 - [What added nodes and states broke](what-added-nodes-broke.md)

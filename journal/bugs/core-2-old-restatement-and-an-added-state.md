@@ -44,22 +44,15 @@ The clock plus `max_ahead` was the other option. With right clocks too, it would
 
 **What is left.** A restatement that is dated ahead and still unread in a topic counts as one that arrives later.
 
-## Still open: a restatement while `apply` runs (late-5)
+## The last of it: a restatement while `apply` runs (late-5)
 
 Found by a model that attacked this fix with real processes.
 
-**How it shows.** A ledger that is ahead of the version's start restates in every epoch, while `apply` adds a state and its events. Some of those restatements are acknowledged under version 1, and yet make `not frozen(...)` `met`.
+**How it showed.** A ledger that is ahead of the version's start restates in every epoch, while `apply` adds a state and its events. Some of those restatements are acknowledged under version 1, and yet make `not frozen(...)` `met`.
 That moment was about 0.5 s long with a follower of the log paused, and at most one restatement wide with no fault.
 
 **Cause.** `apply` asks how far the journals are, and commits afterwards. Nothing holds them meanwhile.
 
-**Options.** None of these has been built, for lack of time.
+**Fix.** Each journal [promises to take no restatement](../promises-to-a-change.md) until it knows the outcome, and says how far it is only then. That page has the other options, and the cost.
 
-| Option | Why not |
-| --- | --- |
-| Ask just before the commit | It narrows the moment, but the commit itself is most of it. |
-| Add a margin of epochs | A ledger with a backlog has no pace that bounds it. |
-| Ask again after the commit, and log that epoch | It needs a new entry of the control log, and monitors that wait for it. |
-| Have each journal promise to refuse restatements until it has heard the outcome | It should work, as sources' promises do for added events. It changes the protocol, and must outlast a failover. |
-
-**Test.** `NewStatesTest.norDoesOneThatIsSavedWhileTheChangeIsMade` is marked as a known bug. It is a race, so it may also pass.
+**Tests.** `NewStatesTest.norDoesOneThatIsSavedWhileTheChangeIsMade` now restates from the moment at which the change waits for a silent process. `ChangePromisesTest` holds a change open, for a ledger with a failover, a post and a topic.

@@ -44,9 +44,10 @@ public enum Format {
    * events may repeat those of a lost journal, and in a position until when. From version 11 a
    * position may say which version of the rules its settings are from. From version 12 it may say
    * how many types of events a change of the rules is about to declare. Version 13 adds to a
-   * position the order of its writers, and the end of a gap to the nanosecond.
+   * position the order of its writers, and the end of a gap to the nanosecond. Version 14 adds what
+   * a journal has promised to a change of the rules.
    */
-  JOURNAL(Scope.STORED, 'J', 2, 13),
+  JOURNAL(Scope.STORED, 'J', 2, 14),
 
   /**
    * What owners send to the verdict log, and the state machine's state in a snapshot. Records refer
@@ -154,7 +155,7 @@ public enum Format {
    * Numbers the sets of formats that releases have written. A release opens a folder of its own
    * level or any earlier one, and refuses a later one.
    */
-  public static final int LEVEL = 12;
+  public static final int LEVEL = 13;
 
   /** The manifests of level 1 name no level. */
   private static final Pattern NAMED_LEVEL = Pattern.compile("level\\.(\\d{1,9}) ");

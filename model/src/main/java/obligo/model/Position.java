@@ -12,4 +12,9 @@ public record Position(long epoch, int offset) {
   public String toString() {
     return "epoch " + epoch + ", offset " + offset;
   }
+
+  /** The first epoch that has no batch before this position. */
+  public long firstUnbegunEpoch() {
+    return epoch + Math.min(1, offset);
+  }
 }

@@ -281,6 +281,23 @@ paths:
         "503": {$ref: "#/components/responses/Later"}
         4XX: {$ref: "#/components/responses/Refused"}
 
+  /v1/inquiries/promise:
+    post:
+      operationId: inquirePromise
+      tags: [internal]
+      summary: A step of a change of the rules, in which a journal promises to wait for its outcome. Its form may change.
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [node, changes_its_source]}
+            example: {node: a, changes_its_source: false}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {type: object, required: [first_unbegun]}}}}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
   /v1/inquiries/open:
     post:
       operationId: inquireOpen
@@ -413,7 +430,7 @@ paths:
                 base: {type: integer, description: The version that it replaces. It must be the newest.}
                 dry_run: {type: boolean, description: Only say what would change.}
                 start: {type: [string, "null"], enum: [now, null], description: "With `now`, every rule starts with the version, and history that was not kept is unknown."}
-                sources: {type: [string, "null"], description: "The text of sources.json. Without it, every source stays as it is. Send records that fit both settings until `/v1/status` shows this version as the `settings_version` of each changed source."}
+                sources: {type: [string, "null"], description: "The text of sources.json. Without it, every source stays as it is. Each node whose source changes must answer. Send records that fit both settings until the change is made."}
                 by: {type: string, maxLength: 200, description: "Who makes the change, in one line."}
                 why: {type: string, maxLength: 2000, description: "The reason, in one line."}
                 abandon:

@@ -120,7 +120,13 @@ class ChangedSourcesTest {
         assertThat(apply(cluster, 1, rules, both).body()).contains("Apply the source first");
       }
       cluster.stopAtOnce(nodes);
-      assertThat(apply(cluster, 1, LocalServers.RULES, both).statusCode()).isEqualTo(200);
+      assertThat(apply(cluster, 1, LocalServers.RULES, both).body()).contains("a does not answer");
+
+      nodes.forEach(cluster::start);
+      Await.until(
+          "the source is changed",
+          () -> apply(cluster, 1, LocalServers.RULES, both).statusCode() == 200);
+      cluster.stopAtOnce(nodes);
       assertThat(apply(cluster, 2, reading, both).body())
           .contains("not said that it has gone over");
 
@@ -146,8 +152,7 @@ class ChangedSourcesTest {
         && source.lost().stream().anyMatch(it -> it.untilMs() >= time.toEpochMilli());
   }
 
-  private static HttpResponse<String> apply(
-      LocalServers cluster, int base, String rules, String source) {
+  static HttpResponse<String> apply(LocalServers cluster, int base, String rules, String source) {
     String body =
         Json.write(
             out -> {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import obligo.control.Proposal;
 import obligo.engine.rules.Plans;
 import obligo.language.Amendment;
@@ -77,7 +78,7 @@ class FirstTriggersTest {
     var change = Amendment.of(base.ruleSet(), files, base.ruleSet().topology());
     post("b", "noise");
     post("c", "noise");
-    Runnable preparation =
+    Supplier<Proposal> preparation =
         () -> {
           promiseThreeTypes();
           cluster.stop("a");
@@ -88,9 +89,10 @@ class FirstTriggersTest {
                 assertThat(answer.statusCode()).as(answer.body()).isEqualTo(503);
                 return answer.body().contains("declared");
               });
+          return Plans.propose(base, change);
         };
 
-    assertThat(controlLog().amendAfter(preparation, Plans.propose(base, change)))
+    assertThat(controlLog().amendAfter(preparation, /* needsAddedEvents= */ true))
         .containsInstanceOf(Proposal.Enacted.class);
     assertThat(answerTo("b", "a", "refund").body()).contains("\"saved\":1");
   }

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import obligo.formats.Json;
-import obligo.golden.KnownBug;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Timetable;
 import org.junit.jupiter.api.Test;
@@ -102,17 +101,19 @@ class NewStatesTest {
   }
 
   @Test
-  @KnownBug(value = "late-5", fails = "the first epoch whose restatement counts", race = true)
   void norDoesOneThatIsSavedWhileTheChangeIsMade(@TempDir Path folder) throws IOException {
     try (var cluster = new LocalServers(folder, Settings.DEFAULT, "event ask()").startAll();
-        var _ = silence(cluster, "log-2")) {
+        var silent = silence(cluster, "log-2")) {
       save(cluster, "{'node':'a','epoch':0,'through':2999}");
       var change = CompletableFuture.supplyAsync(() -> apply(cluster), Thread::startVirtualThread);
       long savedBefore = 3000;
-      for (long epoch = 3000; !change.isDone(); epoch++) {
-        save(cluster, "{'node':'a','epoch':%d,'restate':true}".formatted(epoch));
-        savedBefore =
-            newestVersion(cluster).get("version").integer() == 1 ? epoch + 1 : savedBefore;
+      // The change has asked all processes how far they are, and now waits for the silent one.
+      try (var _ = silent.accept()) {
+        for (long epoch = 3000; !change.isDone(); epoch++) {
+          save(cluster, "{'node':'a','epoch':%d,'restate':true}".formatted(epoch));
+          savedBefore =
+              newestVersion(cluster).get("version").integer() == 1 ? epoch + 1 : savedBefore;
+        }
       }
       var _ = change.join();
 

@@ -158,6 +158,11 @@ public final class LiveSource {
     }
   }
 
+  /** See {@link SourceStatus#firstEmptyEpoch}. */
+  public long firstEmptyEpoch() {
+    return batcher.firstEmptyEpoch();
+  }
+
   /** When an earlier leader last saved anything, or 0. */
   public long lastServedMs() {
     return lastServedMs;

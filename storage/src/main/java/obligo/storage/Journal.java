@@ -66,6 +66,14 @@ public interface Journal {
   CompletableFuture<Boolean> save(KnownFields.Step fields);
 
   /**
+   * As far as this replica has applied it. While it stands, {@link #append} saves no restatement.
+   */
+  ChangePromise promise();
+
+  /** Completes with whether that is committed. See {@link ChangePromise#then}. */
+  CompletableFuture<Boolean> save(ChangePromise promise);
+
+  /**
    * Whether a witness outside the group has shown, since this replica started, that the group lacks
    * no epochs but those whose loss is accepted. The barrier keeps that true from then on.
    */

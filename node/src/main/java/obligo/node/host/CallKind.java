@@ -23,7 +23,8 @@ enum CallKind {
   STREAM,
   CONTROL_RELAY,
   REFUSAL,
-  REFUSED_TOKEN;
+  REFUSED_TOKEN,
+  OUTCOME;
 
   private static final CallKind[] ALL = values();
 

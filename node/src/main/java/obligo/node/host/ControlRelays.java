@@ -105,7 +105,7 @@ final class ControlRelays {
 
   private static boolean isForTheControlLog(byte[] request) {
     CallKind kind = CallKind.of(request);
-    return kind == CallKind.CONTROL || kind == CallKind.JOURNAL_ENDS;
+    return kind == CallKind.CONTROL || kind == CallKind.JOURNAL_ENDS || kind == CallKind.OUTCOME;
   }
 
   private CompletableFuture<byte[]> call(

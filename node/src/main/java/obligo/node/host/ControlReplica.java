@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import obligo.control.AcceptedLoss;
 import obligo.control.ControlAnswer;
@@ -55,6 +56,9 @@ public final class ControlReplica implements AutoCloseable {
 
   private static final long ORIGIN_NANOS = System.nanoTime();
 
+  /** {@code decided} completes once its {@link #amendAfter} has been committed, or never can be. */
+  private record PreparedChange(boolean needsAddedEvents, CompletableFuture<Boolean> decided) {}
+
   private final ControlThread thread = new ControlThread(ControlReplica::nowMs);
   private final Roster roster;
   private final RollCall rollCall;
@@ -66,8 +70,7 @@ public final class ControlReplica implements AutoCloseable {
   // Only the thread uses these.
   private final Map<String, ControlPosition> shownEarly = new HashMap<>();
 
-  /** Each completes once its {@link #amendAfter} has been committed, or never can be. */
-  private final List<CompletableFuture<Boolean>> preparedChanges = new ArrayList<>();
+  private final List<PreparedChange> preparedChanges = new ArrayList<>();
 
   private OptionalLong termLed = OptionalLong.empty();
   private @Nullable ControlServer server;
@@ -98,30 +101,49 @@ public final class ControlReplica implements AutoCloseable {
 
   /**
    * The same as {@link #confirmedRules}, once each {@link #amendAfter} that has begun is decided.
-   * Only by these may a source pass records over.
+   * Only by these may a journal end its promise.
+   */
+  Optional<Rulebook> decidedRules() {
+    return rulesAfter(_ -> true);
+  }
+
+  /**
+   * The same, but it waits only for the changes that need added events of sources. Only by these
+   * may a source pass records over.
    */
   public Optional<Rulebook> settledRules() {
+    return rulesAfter(PreparedChange::needsAddedEvents);
+  }
+
+  private Optional<Rulebook> rulesAfter(Predicate<PreparedChange> isAwaited) {
     return this.<Boolean>ask(
             (_, answer) -> {
               var _ =
-                  CompletableFuture.allOf(preparedChanges.toArray(CompletableFuture[]::new))
+                  CompletableFuture.allOf(
+                          preparedChanges.stream()
+                              .filter(isAwaited)
+                              .map(PreparedChange::decided)
+                              .toArray(CompletableFuture[]::new))
                       .thenRun(() -> answer.accept(true));
             })
         .flatMap(_ -> confirmedRules());
   }
 
   /**
-   * The same as {@link #amend}, unless {@code preparation} throws. From its start on, no replica's
-   * {@link #settledRules} lack the change if that is ever made. So it is made only in this term.
+   * The same as {@link #amend} with what {@code preparation} gives, unless that throws. From its
+   * start on, no replica's {@link #decidedRules} lack the change if that is ever made. So it is
+   * made only in this term.
    */
-  public Optional<Proposal.Outcome> amendAfter(Runnable preparation, Proposal proposal) {
+  public Optional<Proposal.Outcome> amendAfter(
+      Supplier<Proposal> preparation, boolean needsAddedEvents) {
     var decided = new CompletableFuture<Boolean>();
+    var change = new PreparedChange(needsAddedEvents, decided);
     boolean mayBeProposed = false;
     try {
-      if (this.<Boolean>ask((_, noted) -> noted.accept(notePrepared(decided))).isEmpty()) {
+      if (this.<Boolean>ask((_, noted) -> noted.accept(notePrepared(change))).isEmpty()) {
         return Optional.of(LEAD_HAS_MOVED);
       }
-      preparation.run();
+      Proposal proposal = preparation.get();
       var outcome = new CompletableFuture<Proposal.Outcome>();
       var _ = outcome.thenRun(() -> decided.complete(true));
       run(
@@ -141,9 +163,9 @@ public final class ControlReplica implements AutoCloseable {
     }
   }
 
-  private boolean notePrepared(CompletableFuture<Boolean> decided) {
-    preparedChanges.removeIf(CompletableFuture::isDone);
-    return preparedChanges.add(decided);
+  private boolean notePrepared(PreparedChange change) {
+    preparedChanges.removeIf(it -> it.decided.isDone());
+    return preparedChanges.add(change);
   }
 
   /** Puts a proposal to the server, and waits. Empty if it is not known what became of it. */
@@ -366,7 +388,7 @@ public final class ControlReplica implements AutoCloseable {
           () -> {
             termLed = OptionalLong.empty();
             server = null;
-            preparedChanges.forEach(change -> change.complete(true));
+            preparedChanges.forEach(change -> change.decided.complete(true));
             thread.endCommit();
             shownEarly.clear();
           });

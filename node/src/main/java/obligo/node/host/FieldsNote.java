@@ -52,10 +52,7 @@ final class FieldsNote {
                     outcome instanceof Outcome.Saved(Position next)
                         ? journal.save(
                             new KnownFields.Step(
-                                digest,
-                                Math.max(
-                                    next.epoch() + Math.min(1, next.offset()),
-                                    heldBefore.getAsLong())))
+                                digest, Math.max(next.firstUnbegunEpoch(), heldBefore.getAsLong())))
                         : CompletableFuture.completedFuture(false));
   }
 }

@@ -410,6 +410,9 @@ public final class Host implements AutoCloseable {
       case ROLL_CALL ->
           ownWitness == null ? starting() : RollCall.serve(caller, request, ownWitness);
       case JOURNAL_ENDS -> JournalEnds.serve(caller, request, cluster.seats(), control.replica());
+      case OUTCOME ->
+          OutcomeCalls.serve(
+              request, cluster.seats().roster().controlSeats(), control.replica(), callsAndSelf);
       case ORIGIN -> OriginCalls.serve(request, time);
       case CALL_BACK -> CallBacks.serve(caller, monitoring);
       case STREAM -> streams.serve(request);

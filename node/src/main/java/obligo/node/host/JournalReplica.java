@@ -36,6 +36,7 @@ import obligo.sources.Source;
 import obligo.sources.SourceSettings;
 import obligo.sources.SourceStatus;
 import obligo.state.StateStore;
+import obligo.storage.ChangePromise;
 import obligo.storage.Journal;
 import obligo.storage.KnownFields;
 import obligo.storage.Outcome;
@@ -67,6 +68,7 @@ public final class JournalReplica extends Replica {
   private final JournalLoss loss;
   private final UnheardRules unheardRules;
   private final FieldsNote fieldsNote;
+  private final PromiseKeeper promises;
   private final AfterStandIn afterStandIn;
   private final RecordedClose close;
   private final AgreedClock clock;
@@ -111,6 +113,12 @@ public final class JournalReplica extends Replica {
             () -> newQuota(settings),
             monitors);
     fieldsNote = new FieldsNote(journal);
+    var outcomes =
+        new OutcomeCalls(
+            address.participant(),
+            cluster.seats().roster().controlSeats(),
+            lost.sparing(transport));
+    promises = new PromiseKeeper(journal, outcomes, this::isElected, this::goesBySourceOf);
     loss = new JournalLoss(journal);
     unheardRules = new UnheardRules(settings.limits());
     retirement = new Retirement(settings, epochMs);
@@ -258,6 +266,35 @@ public final class JournalReplica extends Replica {
     return knowsTheRules() || (!isLocal() && journal.isChecked());
   }
 
+  /**
+   * Has the journal save a {@link ChangePromise}. Gives an epoch beyond every restatement that it
+   * has taken, or nothing unless the promise is known to be kept from now on.
+   */
+  public Optional<Long> promise(ChangePromise.Holds holds) {
+    if (review().refusal().isPresent() || !promises.give(holds)) {
+      return Optional.empty();
+    }
+    return source()
+        .map(NodeSource::keepThePromise)
+        .orElse(Optional.of(0L))
+        .flatMap(
+            empty ->
+                position().join() instanceof Outcome.Saved(Position next)
+                    ? Optional.of(Math.max(empty, next.firstUnbegunEpoch()))
+                    : Optional.empty());
+  }
+
+  PromiseKeeper promises() {
+    return promises;
+  }
+
+  /** A term has a status only once its journal says which settings it goes by. */
+  private boolean goesBySourceOf(int version) {
+    return savedHere().closed()
+        || (version == 1 && source().isEmpty())
+        || sourceStatus().filter(it -> it.settingsVersion() >= version).isPresent();
+  }
+
   private boolean hasNotedFieldsOf(Standing heard) {
     return knownFields().digest() == AddedTypes.digestOfFields(heard.rulebook().newest().schema());
   }
@@ -293,6 +330,7 @@ public final class JournalReplica extends Replica {
   @Override
   void tend() {
     var _ = source();
+    promises.tend();
     afterStandIn.tend();
     if (knowsTheRules()) {
       unheardRules.heard();

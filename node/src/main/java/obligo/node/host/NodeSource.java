@@ -159,7 +159,7 @@ public final class NodeSource implements AutoCloseable {
   private String whyNoTerm() {
     SourceTerm current = term;
     return current != null && current.awaitsItsSettings()
-        ? "the source of " + name + " has been changed, and this process has yet to hear how"
+        ? "the source of " + name + " is being changed, and this process has yet to hear how"
         : "this process has just lost the lead of " + name;
   }
 
@@ -171,6 +171,25 @@ public final class NodeSource implements AutoCloseable {
   /** Takes no more events, ends the epochs of those that it has as gaps, and closes the node. */
   public void closeNode() {
     inTerm(SourceTerm::beginClosing, () -> {});
+  }
+
+  /**
+   * Returns once nothing is under way that its journal's promise forbids, and gives an epoch beyond
+   * every restatement that it has taken. Empty if that is not known.
+   */
+  Optional<Long> keepThePromise() {
+    var answer = new CompletableFuture<Optional<Long>>();
+    thread.execute(
+        () -> {
+          var _ = run(_ -> {});
+          answer.complete(
+              source().shape().restatingType() == null
+                  ? Optional.of(0L)
+                  : Optional.ofNullable(term)
+                      .filter(it -> !it.hasLostTheLead())
+                      .map(SourceTerm::firstEmptyEpoch));
+        });
+    return answer.completeOnTimeout(Optional.empty(), ANSWER_WITHIN_S, TimeUnit.SECONDS).join();
   }
 
   /** See {@link LiveSource#expectTypes}. Empty unless the promise is known to be saved. */
@@ -324,11 +343,13 @@ public final class NodeSource implements AutoCloseable {
     try {
       SourceSettings newest = newestSettings.get();
       if (!isInForce(newest)) {
+        LOG.info("The source of {} is now that of version {}", name, newest.version());
+      }
+      if (!isInForce(newest) || (current != null && current.mustStopForAChange())) {
         // A change is a failover within the process: a new term starts from the journal alone.
         Optional.ofNullable(current).ifPresent(SourceTerm::awaitAllSaved);
         term = current = null;
         settings = newest;
-        LOG.info("The source of {} is now that of version {}", name, newest.version());
       }
       if (current == null || current.isOver()) {
         term = current = newTerm.apply(settings).filter(it -> !it.isOver()).orElse(null);

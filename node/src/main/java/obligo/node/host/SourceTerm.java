@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
 import obligo.model.Batch;
 import obligo.node.host.NodeSource.Answer;
 import obligo.node.host.NodeSource.NotSaved;
@@ -23,6 +24,7 @@ import obligo.sources.RefusedPost;
 import obligo.sources.RefusedToken;
 import obligo.sources.SavedPosts;
 import obligo.sources.SourceContext;
+import obligo.sources.SourceRecord;
 import obligo.sources.SourceSettings;
 import obligo.sources.SourceStatus;
 import obligo.sources.StrandedEvents;
@@ -30,6 +32,7 @@ import obligo.sources.TopicPosition;
 import obligo.sources.TopicPost;
 import obligo.sources.TopicRecords;
 import obligo.sources.TopicSource;
+import obligo.storage.ChangePromise;
 import obligo.storage.Outcome;
 import obligo.storage.SourceJournal;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +90,12 @@ final class SourceTerm {
     default boolean mustWaitFor(SourceSettings.Note noted) {
       return false;
     }
+
+    /** Whether the journal has promised to wait for a change, which may have replaced those. */
+    boolean mayBeChanged();
+
+    /** Whether it has promised to take no restatement for now. */
+    boolean holdsRestatements();
 
     /** The {@code lost_until} in this machine's own file, which can be edited while all is down. */
     default long lostUntilMs() {
@@ -159,7 +168,7 @@ final class SourceTerm {
     if (!journal.marksRepeats()) {
       source.noteThatItMayHaveForgottenRecords(nowMs);
     }
-    awaitsItsSettings = monitor.mustWaitFor(source.notedSettings());
+    awaitsItsSettings = mustWait();
     if (awaitsItsSettings) {
       return;
     }
@@ -266,7 +275,25 @@ final class SourceTerm {
   }
 
   boolean isOver() {
-    return journal.isOver() || (awaitsItsSettings && !monitor.mustWaitFor(source.notedSettings()));
+    return journal.isOver() || (awaitsItsSettings && !mustWait());
+  }
+
+  boolean hasLostTheLead() {
+    return journal.isOver();
+  }
+
+  private boolean mustWait() {
+    return monitor.mayBeChanged() || monitor.mustWaitFor(source.notedSettings());
+  }
+
+  /** It must be given nothing more then. The next term {@link #awaitsItsSettings}. */
+  boolean mustStopForAChange() {
+    return !awaitsItsSettings && !isClosing && monitor.mayBeChanged();
+  }
+
+  /** See {@link SourceStatus#firstEmptyEpoch}. */
+  long firstEmptyEpoch() {
+    return source.firstEmptyEpoch();
   }
 
   void end(String reason) {
@@ -401,11 +428,11 @@ final class SourceTerm {
     boolean hasEvents = post.records().stream().anyMatch(record -> record.event() != null);
     Optional<String> full = journal.whyFull();
     Optional<String> busy = whyTooBusy(nowMs);
-    Optional<String> doubt = monitor.whyInDoubt();
+    Optional<String> refusal = monitor.whyInDoubt().or(() -> whyHeld(post.records().stream()));
     noteAnyLoss(nowMs);
-    if (doubt.isPresent()) {
-      refused(LiveSource.NO_WRITER, doubt.get(), RefusedPost.of(post));
-      answer.complete(NodeSource.unavailable(doubt.get()));
+    if (refusal.isPresent()) {
+      refused(LiveSource.NO_WRITER, refusal.get(), RefusedPost.of(post));
+      answer.complete(NodeSource.unavailable(refusal.get()));
     } else if (hasEvents && full.isPresent()) {
       refused(LiveSource.NO_WRITER, full.get(), RefusedPost.of(post));
       answer.complete(NodeSource.unavailable(full.get()));
@@ -417,6 +444,11 @@ final class SourceTerm {
     }
   }
 
+  private Optional<String> whyHeld(Stream<SourceRecord> records) {
+    return Optional.of(ChangePromise.WHY_NO_RESTATEMENT)
+        .filter(_ -> monitor.holdsRestatements() && records.anyMatch(SourceRecord::restates));
+  }
+
   private Optional<String> whyTooBusy(long nowMs) {
     return Optional.ofNullable(overload)
         .filter(it -> nowMs - it.sinceMs > OVERLOAD_PATIENCE_MS)
@@ -426,7 +458,10 @@ final class SourceTerm {
   CompletableFuture<TopicPosition> feed(TopicPost post, List<TopicRecords> parts) {
     return change(
         (reading, nowMs) -> {
-          Optional<String> why = journal.whyFull().or(() -> whyTooBusy(nowMs));
+          Stream<SourceRecord> records =
+              parts.stream().flatMap(it -> it.given().stream()).flatMap(List::stream);
+          Optional<String> why =
+              journal.whyFull().or(() -> whyTooBusy(nowMs)).or(() -> whyHeld(records));
           if (why.isPresent() && !parts.isEmpty()) {
             reading.refuse(post, why.get(), nowMs);
           } else {

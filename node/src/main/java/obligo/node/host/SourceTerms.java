@@ -173,6 +173,16 @@ record SourceTerms(
       return (own.version() > 1 && !knowsItsHistory()) || mayBeBehind(noted);
     }
 
+    @Override
+    public boolean mayBeChanged() {
+      return replica.promises().holdsTheSourceOf(own.version());
+    }
+
+    @Override
+    public boolean holdsRestatements() {
+      return replica.promises().holdsRestatements();
+    }
+
     /** Its own partition may lag, so only another history shows that a version is undone. */
     private boolean mayBeBehind(SourceSettings.Note noted) {
       return noted.version() > own.version()

@@ -64,7 +64,8 @@ public final class Api {
     Explanations explanations = new Explanations(host.cluster(), leaders, records);
     Finder finder = new Finder(host.cluster(), leaders);
     var promises = new SourcePromises(host, leaders);
-    Rulebooks rules = new Rulebooks(host, peers, status, promises);
+    var journalPromises = new JournalPromises(host, leaders);
+    Rulebooks rules = new Rulebooks(host, peers, status, promises, journalPromises);
     var routers = new Routers(host, rules);
     BackupRequests backups = new BackupRequests(host);
     routes =
@@ -129,6 +130,7 @@ public final class Api {
             post(Inquiry.Evidence.PATH, READER, (request, _) -> records.evidence(request)),
             post(Inquiry.Instances.PATH, READER, (request, _) -> records.instances(request)),
             post(SourcePromises.PATH, OPERATOR, (request, _) -> promises.give(request)),
+            post(JournalPromises.PATH, OPERATOR, (request, _) -> journalPromises.give(request)),
             get("/v1/role", ANY_TOKEN, (request, _) -> role(request)),
             get("/openapi\\.yaml", ANYONE, (request, _) -> Pages.send(request, "openapi.yaml")),
             get("/", ANYONE, (request, _) -> Pages.send(request, "console/index.html")),

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import obligo.control.ControlState;
 import obligo.control.Proposal;
@@ -41,6 +42,7 @@ import obligo.sources.SourceChange;
 import obligo.sources.SourceHistory;
 import obligo.sources.SourceStatus;
 import obligo.sources.Sources;
+import obligo.storage.ChangePromise;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,10 +66,17 @@ final class Rulebooks {
   private final Peers peers;
   private final Status status;
   private final SourcePromises promises;
+  private final JournalPromises journalPromises;
   private final Semaphore changing = new Semaphore(2);
   private final AnswerLimit showing = AnswerLimit.of("the text of the rules");
 
-  Rulebooks(Host host, Peers peers, Status status, SourcePromises promises) {
+  Rulebooks(
+      Host host,
+      Peers peers,
+      Status status,
+      SourcePromises promises,
+      JournalPromises journalPromises) {
+    this.journalPromises = journalPromises;
     this.promises = promises;
     this.status = status;
     this.host = host;
@@ -216,10 +225,15 @@ final class Rulebooks {
     if (!difference.declared().isEmpty()) {
       AddedTypes.requireDistinct(amendment.next().schema());
     }
+    boolean isOfTheNewest = base.number() == rulebook.version();
+    long unbegun =
+        isOfTheNewest && !difference.states().isEmpty()
+            ? firstUnbegunEpoch(base.ruleSet().topology(), token)
+            : 0;
     Circumstances circumstances =
-        base.number() < rulebook.version()
-            ? Circumstances.NONE
-            : new Circumstances(present(amendment, base, token), spared(difference, base, token));
+        isOfTheNewest
+            ? new Circumstances(present(amendment, base, unbegun), spared(difference, base, token))
+            : Circumstances.NONE;
     ChangeDetails details =
         amendment
             .details()
@@ -227,10 +241,7 @@ final class Rulebooks {
                 SourceChange.toLog(ofSources, sourcesJson.orElse(""), amendment.next().topology()))
             .madeAt(host.clock().nowMs());
 
-    Proposal proposal =
-        host.cluster()
-            .propose(base, amendment.with(details).madeIn(circumstances))
-            .delayedByAtMost(LateStart.LONG_WAIT_EPOCHS);
+    Proposal proposal = propose(base, amendment.with(details).madeIn(circumstances));
     Proposal ifItWaited =
         details.startsNow()
             ? host.cluster().propose(base, amendment.with(ChangeDetails.NONE))
@@ -249,7 +260,7 @@ final class Rulebooks {
     var glance = new Deferred<>(() -> status.glance(token));
     LongSupplier earliest = new Deferred<>(() -> earliestStart(glance.get()))::get;
     var events = new AddedEvents(host.cluster(), earliest, glance::get);
-    if (base.number() == rulebook.version()) {
+    if (isOfTheNewest) {
       refuseAbandonmentAfterALeap(difference.abandoned(), token);
       refuseClosedNodes(base.ruleSet().topology(), amendment.next().topology(), token);
       events.requireSavedSinceRead(base.ruleSet(), amendment);
@@ -269,8 +280,13 @@ final class Rulebooks {
       fields.requireSavedSinceRead(amendment);
       fields.requireThatRepeatsCanBeTold(amendment);
     }
+    Map<Integer, ChangePromise.Holds> toHold =
+        isOfTheNewest
+            ? JournalPromises.neededBy(
+                amendment.with(details), base.ruleSet().topology(), glance::get)
+            : Map.of();
     if (planned.changesNothing() || isDryRun) {
-      if (base.number() != rulebook.version()) {
+      if (!isOfTheNewest) {
         throw stale(rulebook.version());
       }
       Optional<Proposal.TooLate> late = proposal.tooLateIn(controlState());
@@ -279,16 +295,25 @@ final class Rulebooks {
       }
       return planned;
     }
-    Optional<Runnable> preparation =
-        base.number() == rulebook.version()
-            ? events.preparationOf(amendment, promises, token)
-            : Optional.empty();
+    Optional<Runnable> ofEvents =
+        isOfTheNewest ? events.preparationOf(amendment, promises, token) : Optional.empty();
+    Supplier<Proposal> preparation =
+        () -> {
+          // A source that has stopped for the change can no longer promise to expect its events.
+          ofEvents.ifPresent(Runnable::run);
+          long promised = journalPromises.collect(toHold, token);
+          long present = present(amendment, base, Math.max(unbegun, promised));
+          var now = new Circumstances(present, circumstances.sparedFrom());
+          return now.equals(circumstances)
+              ? proposal
+              : propose(base, amendment.with(details).madeIn(now));
+        };
     return switch (host.controlLog()
         .flatMap(
             leader ->
-                preparation.isPresent()
-                    ? leader.amendAfter(preparation.get(), proposal)
-                    : leader.amend(proposal))
+                ofEvents.isEmpty() && toHold.isEmpty()
+                    ? leader.amend(proposal)
+                    : leader.amendAfter(preparation, ofEvents.isPresent()))
         .orElseThrow(Rulebooks::unknown)) {
       case Proposal.Enacted(int version, long internalStart) -> {
         long start = host.cluster().offset().external(internalStart);
@@ -308,6 +333,10 @@ final class Rulebooks {
       case Proposal.Failed(String reason) ->
           throw Problem.unavailable("nothing was changed: " + reason);
     };
+  }
+
+  private Proposal propose(Rulebook.Version base, Amendment change) {
+    return host.cluster().propose(base, change).delayedByAtMost(LateStart.LONG_WAIT_EPOCHS);
   }
 
   private static List<SourceChange> changesOf(SourceHistory base, String text, Amendment change) {
@@ -337,8 +366,10 @@ final class Rulebooks {
    * restate as soon as the change is made. They begin no earlier than a version could if their
    * events are new too, since until the commit no restatement can hold those, or with sources,
    * whose open epochs were read without them.
+   *
+   * @param unbegun no journal has begun this epoch, as ledgers count
    */
-  private long present(Amendment change, Rulebook.Version base, String token) {
+  private long present(Amendment change, Rulebook.Version base, long unbegun) {
     if (change.difference().states().isEmpty()) {
       return Epochs.FOREVER;
     }
@@ -348,14 +379,18 @@ final class Rulebooks {
             && change.next().states().stream()
                 .allMatch(it -> Math.max(it.from().id(), it.to().id()) < types);
     long earliestVersion = controlState().earliestNotice();
-    long present = firstUnbegunEpoch(base.ruleSet().topology(), token);
+    // Records up to the present may be on their way to a source, as in its topic.
+    long afterTheClock =
+        host.cluster().sources().isEmpty()
+            ? 0
+            : host.cluster().times().epochAt(host.clock().nowMs()) + 1;
+    long present = host.cluster().offset().internal(Math.max(unbegun, afterTheClock));
     return mayBeginEarly || present > earliestVersion ? present : Epochs.FOREVER;
   }
 
   /** A node that does not answer may have saved a restatement in any epoch, so it must be heard. */
   private long firstUnbegunEpoch(Topology listed, String token) {
-    EpochOffset offset = host.cluster().offset();
-    long first = offset.firstEpoch();
+    long first = host.cluster().offset().firstEpoch();
     for (ClusterStatus.Node node : status.glance(token).nodes()) {
       Optional<Long> unbegun =
           LateStart.firstUnbegun(node).flatMap(it -> beyondItsOpenEpochs(node, listed, it));
@@ -366,11 +401,7 @@ final class Rulebooks {
       }
       first = Math.max(first, unbegun.orElse(first));
     }
-    if (!host.cluster().sources().isEmpty()) {
-      // Records up to the present may be on their way to a source, as in its topic.
-      first = Math.max(first, host.cluster().times().epochAt(host.clock().nowMs()) + 1);
-    }
-    return offset.internal(first);
+    return first;
   }
 
   /** A source holds records in epochs that its journal has not begun, even ahead of the clock. */

@@ -48,8 +48,7 @@ public final class LateStart {
   }
 
   public static Optional<Long> firstUnbegun(ClusterStatus.Node node) {
-    return Optional.ofNullable(node.position())
-        .map(next -> next.epoch() + Math.min(1, next.offset()));
+    return Optional.ofNullable(node.position()).map(Position::firstUnbegunEpoch);
   }
 
   /** How many epochs the furthest monitor has yet to go before a version starts. */

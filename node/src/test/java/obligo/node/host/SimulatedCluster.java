@@ -94,6 +94,9 @@ final class SimulatedCluster {
   /** The {@code lost_until} in later leaders' own files. */
   long lostUntilMs;
 
+  /** Whether the journal has a promise to a change of the source, whose outcome is not known. */
+  boolean awaitsAChange;
+
   private final IOException noAnswer = new IOException("no answer");
   private final VirtualTime time;
   private final RuleSet rules;
@@ -328,6 +331,8 @@ final class SimulatedCluster {
     processes.stream().filter(Server::runs).forEach(Server::tick);
     if (leader == null) {
       return;
+    } else if (leader.term.mustStopForAChange()) {
+      depose();
     } else if (leader.process.runs()) {
       leader.tick();
     } else if (leader.process.isMissed()) {
@@ -355,6 +360,9 @@ final class SimulatedCluster {
     } else {
       leader = new Leader(running.get((int) time.between(0, running.size() - 1)));
       time.tell("process " + leader.process.number + " leads");
+      if (leader.term.awaitsItsSettings()) {
+        depose();
+      }
     }
   }
 
@@ -618,6 +626,16 @@ final class SimulatedCluster {
     @Override
     public Optional<String> whyInDoubt() {
       return Optional.empty();
+    }
+
+    @Override
+    public boolean mayBeChanged() {
+      return awaitsAChange;
+    }
+
+    @Override
+    public boolean holdsRestatements() {
+      return awaitsAChange;
     }
 
     @Override

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.SplittableRandom;
-import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.DelayedEvent;
 import obligo.node.host.SimulatedCluster.Request;
@@ -118,17 +117,19 @@ class SourceTermTest {
   }
 
   @Test
-  @KnownBug(value = "unheard-source", fails = "its epoch")
   void aRecordThatFitsOnlySettingsWhichTheNodeHasYetToHearOfIsNotSealedOver() {
     var cluster = new SimulatedCluster(time, TIMED + ", 'writers': ['w']");
     idleFor(cluster, 20);
+    cluster.awaitsAChange = true;
+    time.runFor(100);
     long epoch = cluster.epochAt(time.nowMs());
     String sale =
         SimulatedWriter.line("other", 1, time.nowMs()).replace("}", ", \"is\": \"sale\"}");
     cluster.send(cluster.leadersNumber(), new Request("w", sale, 0, 0, false, ""), _ -> {});
     idleFor(cluster, 20);
     cluster.findSalesBy("/is");
-    idleFor(cluster, 20);
+    cluster.awaitsAChange = false;
+    idleFor(cluster, 40);
 
     assertThat(cluster.journal.batches)
         .filteredOn(it -> it.epoch() <= epoch && epoch <= it.through())

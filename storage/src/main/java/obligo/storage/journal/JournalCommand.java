@@ -10,6 +10,7 @@ import obligo.formats.DelayedEvents;
 import obligo.formats.Format;
 import obligo.model.Batch;
 import obligo.model.DelayedEvent;
+import obligo.storage.ChangePromise;
 import obligo.storage.KnownFields;
 import obligo.storage.Recovery;
 import obligo.storage.SourceJournal;
@@ -28,12 +29,13 @@ import obligo.storage.state.CommitPart;
  *         | header released RECOVERY rankOffset acceptedBefore
  *         | header released CHANGES part bytes
  *         | header released FIELDS digest fromEpoch
+ *         | header released PROMISE id holds
  * </pre>
  *
  * Only a {@link SourceJournal} writes posts and seals, which version 2 lacks. Version 4 adds {@link
  * Recovery}, and the changes of the state store. From version 7 a seal is a {@code LATE_SEAL} if it
  * has late events, which every replica must decode. From version 8 a post that has any ends with a
- * {@linkplain DelayedEvents list} of them.
+ * {@linkplain DelayedEvents list} of them. Version 14 adds the {@link ChangePromise}.
  */
 final class JournalCommand {
   enum Kind {
@@ -45,7 +47,8 @@ final class JournalCommand {
     RECOVERY,
     CHANGES,
     FIELDS,
-    LATE_SEAL;
+    LATE_SEAL,
+    PROMISE;
 
     boolean isSeal() {
       return this == SEAL || this == LATE_SEAL;
@@ -188,6 +191,12 @@ final class JournalCommand {
   static byte[] fields(long released, KnownFields.Step fields) {
     ByteWriter out = begin(released, Kind.FIELDS);
     fields.write(out);
+    return out.toByteArray();
+  }
+
+  static byte[] promise(long released, ChangePromise promise) {
+    ByteWriter out = begin(released, Kind.PROMISE);
+    promise.write(out);
     return out.toByteArray();
   }
 

@@ -24,6 +24,7 @@ import obligo.formats.UnsealedEvents;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Position;
+import obligo.storage.ChangePromise;
 import obligo.storage.KnownFields;
 import obligo.storage.Recovery;
 import obligo.storage.Settings;
@@ -46,11 +47,12 @@ import org.jspecify.annotations.Nullable;
  * can start from a trimmed journal without one.
  *
  * <pre>
- * snapshot = header first frontier hasCheckpoint [length checkpoint] recovery commit late fields*
+ * snapshot = header first frontier hasCheckpoint [length checkpoint] recovery commit late promise fields*
  * </pre>
  *
  * The state store must have that commit, which snapshots before version 4 do not name. Those before
- * version 7 lack the {@linkplain DelayedEvents late events}.
+ * version 7 lack the {@linkplain DelayedEvents late events}, and those before version 14 the
+ * promise.
  */
 final class JournalMachine implements Machine {
   private static final int CUTS_IN_RETENTION = 4;
@@ -118,6 +120,7 @@ final class JournalMachine implements Machine {
   private final UnsealedEvents unsealed = new UnsealedEvents();
   private Frontier frontier;
   private volatile KnownFields knownFields = KnownFields.NONE;
+  private volatile ChangePromise promise = ChangePromise.NONE;
   private Recovery recovery = Recovery.NONE;
   private long first;
   private long released;
@@ -176,6 +179,7 @@ final class JournalMachine implements Machine {
             version >= 7
                 ? DelayedEvents.readStored(DelayedEvents.marksRepeats(version), in)
                 : List.of());
+        promise = version >= 14 ? ChangePromise.read(in) : ChangePromise.NONE;
         while (in.hasMore()) {
           knownFields = knownFields.then(KnownFields.Step.read(in));
         }
@@ -212,6 +216,10 @@ final class JournalMachine implements Machine {
 
   KnownFields knownFields() {
     return knownFields;
+  }
+
+  ChangePromise promise() {
+    return promise;
   }
 
   synchronized Recovery recovery() {
@@ -356,6 +364,7 @@ final class JournalMachine implements Machine {
         var _ = unsealed.dropThrough(delayed.lastSaved());
       }
       case FIELDS -> knownFields = knownFields.then(KnownFields.Step.read(in));
+      case PROMISE -> promise = promise.then(ChangePromise.read(in));
       case RECOVERY -> recovery = recovery.with(Recovery.read(in));
       case CHANGES -> {
         if (commits.add(CommitPart.read(in), span, frontier.next().epoch())) {
@@ -485,6 +494,7 @@ final class JournalMachine implements Machine {
     recovery.write(state);
     commits.base().write(state);
     DelayedEvents.write(delayed.savedAfter(-1), state);
+    promise.write(state);
     knownFields.steps().forEach(step -> step.write(state));
     TermIndex at = TermIndex.valueOf(last.term(), last.last());
     return new Cut(new Snapshot(at, Catalog.EMPTY, state.toByteArray()), at.getIndex());

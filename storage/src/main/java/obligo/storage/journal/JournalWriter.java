@@ -10,6 +10,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import obligo.formats.BatchBytes;
 import obligo.model.Batch;
+import obligo.storage.ChangePromise;
 import obligo.storage.Outcome;
 import obligo.storage.Quota;
 import obligo.storage.raft.LeaderTerm;
@@ -72,6 +73,9 @@ final class JournalWriter {
     // Epochs can still be ended: that is what lets monitors go on, and journals be trimmed.
     if (!roomy && fresh.stream().anyMatch(batch -> !batch.events().isEmpty())) {
       throw new IOException(NEARLY_FULL);
+    }
+    if (machine.promise().stands() && fresh.stream().anyMatch(Batch::restate)) {
+      throw new IOException(ChangePromise.WHY_NO_RESTATEMENT);
     }
     byte[] command = JournalCommand.batches(released, fresh, codec);
     if (command.length > MAX_COMMAND_BYTES) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import obligo.formats.BatchBytes;
 import obligo.formats.BookmarkBytes;
 import obligo.formats.ByteReader;
@@ -26,6 +27,7 @@ import obligo.model.Event;
 import obligo.model.Position;
 import obligo.model.Schema;
 import obligo.model.Topology;
+import obligo.storage.ChangePromise;
 import obligo.storage.KnownFields;
 import obligo.storage.Recovery;
 import obligo.storage.Settings;
@@ -106,6 +108,34 @@ class GoldenJournalTest {
     assertThat(replay(snapshot).knownFields().steps()).isEqualTo(steps);
   }
 
+  @Test
+  void soDoesAPromiseUntilItsOwnEnd() {
+    var first = new ChangePromise(-5, ChangePromise.Holds.THE_SOURCE);
+    var second = new ChangePromise(7, ChangePromise.Holds.RESTATEMENTS);
+    commands = new ArrayList<>(commands);
+    commands.addAll(
+        0,
+        Stream.of(first, second, first.ended()).map(it -> JournalCommand.promise(0, it)).toList());
+    GOLDEN.pin("promise", commands.getFirst());
+
+    Snapshot snapshot = replay(Snapshot.NONE).dueCut().orElseThrow().snapshot();
+    GOLDEN.pin("snapshot-with-a-promise", snapshot.state().toByteArray());
+    assertThat(replay(snapshot).promise()).isEqualTo(new ChangePromise(7, first.holds()));
+
+    commands.add(JournalCommand.promise(41, second.ended()));
+    assertThat(replay(snapshot).promise()).isEqualTo(ChangePromise.NONE);
+  }
+
+  @Test
+  void aSnapshotOfVersion13HasItsFieldsAndNoPromise() throws IOException {
+    Snapshot ours = replay(Snapshot.NONE).dueCut().orElseThrow().snapshot();
+    byte[] state = Files.readAllBytes(Golden.DATA.resolve("journal.13/snapshot-with-fields"));
+    JournalMachine restored = replay(new Snapshot(ours.last(), Catalog.EMPTY, state));
+    assertThat(restored.promise()).isEqualTo(ChangePromise.NONE);
+    assertThat(restored.knownFields().steps())
+        .containsExactly(new KnownFields.Step(77, 5), new KnownFields.Step(99, 41));
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {"journal.2", "journal.3", "journal.4", "journal.5", "journal.6", "journal.7"})
@@ -181,9 +211,10 @@ class GoldenJournalTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"journal.8", "journal.9", "journal.10", "journal.11", "journal.12"})
+  @ValueSource(
+      strings = {"journal.8", "journal.9", "journal.10", "journal.11", "journal.12", "journal.13"})
   void inTheListsOfAnEarlierVersionEveryLateEventMayBeARepeat(String id) throws IOException {
-    boolean isEarlier = !List.of("journal.11", "journal.12").contains(id);
+    boolean isEarlier = !List.of("journal.11", "journal.12", "journal.13").contains(id);
     Snapshot ours = replay(Snapshot.NONE).dueCut().orElseThrow().snapshot();
     byte[] state = Files.readAllBytes(Golden.DATA.resolve(id + "/snapshot-with-late-events"));
     assertThat(replay(new Snapshot(ours.last(), Catalog.EMPTY, state)).delayed().savedAfter(-1))
