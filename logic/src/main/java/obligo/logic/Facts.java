@@ -101,6 +101,11 @@ public final class Facts {
     slot(slot).gap(node, from, to);
   }
 
+  /** The same for all the gaps of its place that lie in some epochs. */
+  public void gaps(int slot, NodeGaps all, long from, long to) {
+    all.forEachIn(from, to, slot(slot)::gap);
+  }
+
   /** No node was asked about these epochs of an event's slot, so they are unknown for good. */
   public void unasked(int slot, long from, long to) {
     slot(slot).gap(Stretch.EVERY_NODE, from, to);

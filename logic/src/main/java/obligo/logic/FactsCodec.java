@@ -32,7 +32,10 @@ public final class FactsCodec {
       Facts facts, int slot, long through, Consumer<Event> fields, ByteWriter out) {
     SlotFacts known = facts.slot(slot);
     List<Stretch> gaps =
-        known.gaps().stream().filter(gap -> gap.to() >= 0 && gap.from() <= through).toList();
+        known.gaps().stream()
+            .filter(gap -> gap.to() >= 0 && gap.from() <= through)
+            .flatMap(gap -> gap.nodes().mapToObj(node -> new Stretch(node, gap.from(), gap.to())))
+            .toList();
     out.writeVarint(gaps.size());
     for (Stretch gap : gaps) {
       out.writeZigzag(gap.node());

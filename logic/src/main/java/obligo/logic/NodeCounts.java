@@ -4,16 +4,15 @@ import static obligo.logic.Certainty.FALSE;
 import static obligo.logic.Certainty.TRUE;
 import static obligo.logic.Stretch.EVERY_NODE;
 
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import obligo.language.NumberRange;
 import obligo.logic.Formula.Nodes;
-import obligo.logic.LateNodes.Late;
+import obligo.logic.LateNodes.Level;
 
 /**
  * Counts the nodes at which an atom holds, in one pass over a range of epochs. "At least n" is true
@@ -28,13 +27,16 @@ final class NodeCounts {
   private final long first;
   private final long last;
 
-  /** For each node, where the atom begins or ceases to hold, and to be unknown. */
-  private final Rows changes;
+  /** The watermark of rank 0, which has all nodes that are not late. */
+  private final long punctual;
 
-  /** The nodes by watermark, highest first. One entry stands for all that are not late. */
-  private final List<Late> ranking = new ArrayList<>();
+  /** The further ranks, by watermark, highest first. */
+  private final List<Level> late;
 
-  private final int punctualRank;
+  /** Of an event: the gaps of named nodes, the last to begin first, and those that have begun. */
+  private final List<Stretch> comingGaps = new ArrayList<>(0);
+
+  private final List<Stretch> openGaps = new ArrayList<>(0);
 
   /** By rank, at the current epoch: the nodes that could match, that do, and that are unknown. */
   private final long[] candidates;
@@ -50,18 +52,18 @@ final class NodeCounts {
     this.among = among;
     this.first = first;
     this.last = last;
-    changes = ofState ? facts.rows() : changesOfEvents(facts, first, last);
-    boolean apart = facts.hasLate() && !hasSums(changes);
-    Late punctual = new Late(Facts.ANY_NODE, apart ? facts.heard() : facts.heardFromAll());
-    ranking.add(punctual);
-    if (apart) {
-      ranking.addAll(facts.late());
-      ranking.sort(Comparator.comparingLong(Late::through).reversed());
+    boolean apart = facts.hasLate() && !(ofState && hasSums(facts.rows()));
+    punctual = apart ? facts.heard() : facts.heardFromAll();
+    late = apart ? facts.late() : List.of();
+    candidates = new long[1 + late.size()];
+    holding = new long[candidates.length];
+    unknown = new long[candidates.length];
+    for (Stretch gap : ofState ? List.<Stretch>of() : facts.gaps()) {
+      if (gap.node() != EVERY_NODE && gap.meets(first, last)) {
+        comingGaps.add(gap);
+      }
     }
-    punctualRank = apart ? ranking.indexOf(punctual) : 0;
-    candidates = new long[ranking.size()];
-    holding = new long[ranking.size()];
-    unknown = new long[ranking.size()];
+    comingGaps.sort(Comparator.comparingLong(Stretch::from).reversed());
   }
 
   static Signal over(Nodes nodes, long first, long last, SlotFacts facts, Assumptions assumed) {
@@ -107,8 +109,7 @@ final class NodeCounts {
     for (int rank = 0; rank < holding.length; rank++) {
       holds += ofState ? holding[rank] : 0;
       fails += failing(rank);
-      long answered =
-          assumed.answered(ranking.get(rank).through(), facts.lastRelevant(first, first));
+      long answered = assumed.answered(throughOf(rank), facts.lastRelevant(first, first));
       estimates.add(estimate(answered, holds, among - fails));
     }
     return estimates;
@@ -121,13 +122,63 @@ final class NodeCounts {
 
   /** Returns the last epoch before the next change. */
   private long moveTo(long epoch) {
+    return Math.min(ofState ? applyChanges(epoch) : countEvents(epoch), countCandidates(epoch));
+  }
+
+  private long applyChanges(long epoch) {
+    Rows changes = facts.rows();
     for (; applied < changes.size() && changes.epoch(applied) <= epoch; applied++) {
       int rank = rankOf(changes.node(applied));
       holding[rank] += changes.amount(applied);
       unknown[rank] += changes.detail(applied);
     }
-    long end = applied < changes.size() ? Math.min(last, changes.epoch(applied) - 1) : last;
-    return Math.min(end, countCandidates(epoch));
+    return applied < changes.size() ? changes.epoch(applied) - 1 : last;
+  }
+
+  /** An event atom holds at a node while it has a match, and else is unknown while it has a gap. */
+  private long countEvents(long epoch) {
+    Rows matches = facts.rows();
+    var matching = new BitSet();
+    int row = matches.firstFrom(epoch);
+    long end = row < matches.size() ? Math.max(epoch, matches.epoch(row) - 1) : last;
+    for (; row < matches.size() && matches.epoch(row) == epoch; row++) {
+      matching.set(named(matches.node(row)));
+    }
+    while (!comingGaps.isEmpty() && comingGaps.getLast().from() <= epoch) {
+      openGaps.add(comingGaps.removeLast());
+    }
+    end = comingGaps.isEmpty() ? end : Math.min(end, comingGaps.getLast().from() - 1);
+    openGaps.removeIf(gap -> gap.to() < epoch);
+    var inAGap = new BitSet();
+    for (Stretch gap : openGaps) {
+      end = Math.min(end, gap.to());
+      if (gap.several() == null) {
+        inAGap.set(named(gap.node()));
+      } else {
+        inAGap.or(gap.several());
+      }
+    }
+    inAGap.andNot(matching);
+    countByRank(matching, holding);
+    countByRank(inAGap, unknown);
+    return end;
+  }
+
+  private static int named(int node) {
+    if (node < 0) {
+      throw new IllegalArgumentException("to count nodes, each match and gap must name its node");
+    }
+    return node;
+  }
+
+  /** This uses up the set. */
+  private void countByRank(BitSet nodes, long[] counts) {
+    counts[0] = nodes.cardinality();
+    for (int rank = 1; rank < counts.length; rank++) {
+      nodes.andNot(late.get(rank - 1).nodes());
+      counts[rank] = counts[0] - nodes.cardinality();
+      counts[0] -= counts[rank];
+    }
   }
 
   /**
@@ -149,8 +200,11 @@ final class NodeCounts {
       return epoch;
     }
     ruledOut = 0;
-    Arrays.fill(candidates, 1);
-    candidates[punctualRank] = among - (ranking.size() - 1L);
+    candidates[0] = among;
+    for (int rank = 1; rank < candidates.length; rank++) {
+      candidates[rank] = late.get(rank - 1).nodes().cardinality();
+      candidates[0] -= candidates[rank];
+    }
     return end;
   }
 
@@ -165,7 +219,7 @@ final class NodeCounts {
       holds += (ofState ? holding[rank] : 0) + (assumed.gap() > 0 ? unknown[rank] : 0);
       fails += failing(rank) + (assumed.gap() < 0 ? unknown[rank] : 0);
       if (holds >= needed || fails > among - needed) {
-        Signal answered = assumed.answered(facts, ranking.get(rank).through(), 0, 0, from, to);
+        Signal answered = assumed.answered(facts, throughOf(rank), 0, 0, from, to);
         return holds >= needed ? answered : answered.not();
       }
     }
@@ -186,12 +240,16 @@ final class NodeCounts {
   }
 
   private int rankOf(int node) {
-    for (int rank = 0; rank < ranking.size(); rank++) {
-      if (ranking.get(rank).node() == node) {
+    for (int rank = 1; rank < candidates.length; rank++) {
+      if (late.get(rank - 1).nodes().get(node)) {
         return rank;
       }
     }
-    return punctualRank;
+    return 0;
+  }
+
+  private long throughOf(int rank) {
+    return rank == 0 ? punctual : late.get(rank - 1).through();
   }
 
   private static boolean hasSums(Rows rows) {
@@ -201,36 +259,5 @@ final class NodeCounts {
       }
     }
     return false;
-  }
-
-  /** An event atom holds at a node while it has a match, and else is unknown while it has a gap. */
-  private static Rows changesOfEvents(SlotFacts facts, long first, long last) {
-    Rows edges = new Rows();
-    Rows matches = facts.rows();
-    for (int row = matches.firstFrom(first), end = matches.firstFrom(last + 1); row < end; row++) {
-      edges.add(matches.epoch(row), matches.node(row), 1, 0);
-      edges.add(matches.epoch(row) + 1, matches.node(row), -1, 0);
-    }
-    for (Stretch gap : facts.gaps()) {
-      if (gap.node() != EVERY_NODE && gap.meets(first, last)) {
-        edges.add(gap.from(), gap.node(), 0, 1);
-        edges.add(gap.to() + 1, gap.node(), 0, -1);
-      }
-    }
-    if (hasSums(edges)) {
-      throw new IllegalArgumentException("to count nodes, each match and gap must name its node");
-    }
-    Rows changes = new Rows();
-    Int2IntMap openMatches = new Int2IntOpenHashMap();
-    Int2IntMap openGaps = new Int2IntOpenHashMap();
-    for (int row = 0; row < edges.size(); row++) {
-      int node = edges.node(row);
-      int held = Integer.signum(openMatches.get(node));
-      int wasUnknown = (1 - held) * Integer.signum(openGaps.get(node));
-      int holds = Integer.signum(openMatches.mergeInt(node, (int) edges.amount(row), Integer::sum));
-      int gaps = Integer.signum(openGaps.mergeInt(node, (int) edges.detail(row), Integer::sum));
-      changes.add(edges.epoch(row), node, holds - held, (1L - holds) * gaps - wasUnknown);
-    }
-    return changes;
   }
 }

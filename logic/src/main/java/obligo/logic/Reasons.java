@@ -134,7 +134,7 @@ public final class Reasons {
       Subject subject, boolean ofState, long first, long last, SlotFacts facts) {
     facts.gaps().stream()
         .filter(gap -> undecided && gap.from() <= last && gap.to() >= first)
-        .mapToInt(Stretch::node)
+        .flatMapToInt(gap -> gap.nodes().limit(MOST_ITEMS + 1))
         .sorted()
         .distinct()
         .limit(MOST_ITEMS + 1)

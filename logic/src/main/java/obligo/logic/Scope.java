@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static obligo.logic.Stretch.EVERY_NODE;
 import static obligo.model.Epochs.FOREVER;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -133,8 +136,8 @@ final class Scope {
   private void addEpoch(
       List<Stretch> found, Entry atom, List<Integer> members, List<Occurrence> bound, long epoch) {
     boolean elsewhere = members.size() > 1 && mayMatch(atom, EVERY_NODE, epoch);
-    List<Stretch> nodes = new ArrayList<>(members.size());
-    for (int node : members) {
+    List<Stretch> nodes = new ArrayList<>();
+    for (int node : elsewhere || members.size() == 1 ? members : boundAmong(members, bound)) {
       boolean isBound = false;
       for (Occurrence event : bound) {
         isBound |= event.node() == node;
@@ -148,6 +151,16 @@ final class Scope {
     } else {
       found.addAll(nodes);
     }
+  }
+
+  private static List<Integer> boundAmong(List<Integer> members, List<Occurrence> bound) {
+    var nodes = new IntRBTreeSet();
+    for (Occurrence event : bound) {
+      if (Collections.binarySearch(members, event.node()) >= 0) {
+        nodes.add(event.node());
+      }
+    }
+    return new IntArrayList(nodes);
   }
 
   private boolean mayMatch(Entry atom, int node, long epoch) {

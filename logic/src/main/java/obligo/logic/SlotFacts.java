@@ -70,9 +70,10 @@ final class SlotFacts {
     for (int i = 0; i < epochs.size() && !gaps.isEmpty(); i++) {
       Stretch kept = epochs.get(i);
       for (Stretch gap : gaps) {
-        if (kept.node() == EVERY_NODE || gap.holds(kept.node(), kept.from())) {
-          int node = kept.node() == EVERY_NODE ? gap.node() : kept.node();
-          view.gap(node, Math.max(gap.from(), kept.from()), Math.min(gap.to(), kept.to()));
+        if (kept.node() == EVERY_NODE) {
+          view.gap(gap.within(kept.from(), kept.to()));
+        } else if (gap.holds(kept.node(), kept.from())) {
+          view.gap(kept.within(gap.from(), gap.to()));
         }
       }
     }
@@ -133,7 +134,7 @@ final class SlotFacts {
     return heardFromAll < heard;
   }
 
-  List<LateNodes.Late> late() {
+  List<LateNodes.Level> late() {
     return late.behind(heard);
   }
 
@@ -159,8 +160,15 @@ final class SlotFacts {
   }
 
   void gap(int node, long from, long to) {
-    if (Math.max(from, earliest) <= to) {
-      gaps.add(new Stretch(node, Math.max(from, earliest), to));
+    if (earliest
+        <= to) { // Each slot is cleared by way of this, and most have no past to be unknown.
+      gap(new Stretch(node, from, to));
+    }
+  }
+
+  void gap(Stretch gap) {
+    if (Math.max(gap.from(), earliest) <= gap.to()) {
+      gaps.add(gap.from() < earliest ? gap.within(earliest, gap.to()) : gap);
     }
   }
 

@@ -81,6 +81,18 @@ class EvaluatorTest {
   }
 
   @Test
+  void gapsThatAreSharedCountAsThoseThatAreToldOneByOne() {
+    forRandomCases(
+        each -> {
+          Facts shared = each.world().factsWithSharedGaps();
+          assertThat(EVALUATOR.forecast(each.formula(), each.epoch(), shared))
+              .isEqualTo(each.forecast());
+          assertThat(EVALUATOR.wakeEpochs(each.formula(), each.epoch(), shared))
+              .isEqualTo(EVALUATOR.wakeEpochs(each.formula(), each.epoch(), each.world().facts()));
+        });
+  }
+
+  @Test
   void silenceProvesTheForecastAtItsDueEpochAndNoSooner() {
     forRandomCases(
         each -> {

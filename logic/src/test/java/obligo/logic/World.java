@@ -107,17 +107,44 @@ record World(int unseenPast, int[][][] amounts, boolean[][] gaps, long[] heard) 
     return facts;
   }
 
+  /** The same, with the gaps of each place as its instances share them. Each is told twice. */
+  Facts factsWithSharedGaps() {
+    Facts facts = new Facts(unseenPast);
+    facts.reset(SLOTS);
+    for (int slot = 0; slot < SLOTS; slot++) {
+      tellEpochs(facts, slot);
+      var all = new NodeGaps.Builder();
+      for (int node : nodesOf(slot)) {
+        for (long epoch = 0; epoch <= Math.min(EPOCHS, heard[node]); epoch++) {
+          if (slot == STATE_SLOT) {
+            newsOf(facts, slot, node, epoch).run();
+          } else {
+            facts.match(slot, node, epoch, matches(slot, node, epoch));
+          }
+          for (int told = 0; told < 2 && slot != STATE_SLOT && !isComplete(node, epoch); told++) {
+            all.add(node, epoch, epoch == EPOCHS ? Epochs.FOREVER : epoch);
+          }
+        }
+      }
+      facts.gaps(slot, all.build(), 0, Epochs.FOREVER);
+    }
+    return facts;
+  }
+
+  private void tellEpochs(Facts facts, int slot) {
+    long most = Arrays.stream(nodesOf(slot)).mapToLong(node -> heard[node]).max().orElseThrow();
+    facts.heard(
+        slot,
+        most,
+        LateNodes.of(
+            Arrays.stream(nodesOf(slot)).mapToObj(node -> new LateNodes.Late(node, heard[node]))));
+  }
+
   /** Adds, out of order, what has been answered since the nodes had these watermarks. */
   void tell(Facts facts, long[] before) {
     List<Runnable> news = new ArrayList<>();
     for (int slot = 0; slot < SLOTS; slot++) {
-      long most = Arrays.stream(nodesOf(slot)).mapToLong(node -> heard[node]).max().orElseThrow();
-      facts.heard(
-          slot,
-          most,
-          LateNodes.of(
-              Arrays.stream(nodesOf(slot))
-                  .mapToObj(node -> new LateNodes.Late(node, heard[node]))));
+      tellEpochs(facts, slot);
       for (int node : nodesOf(slot)) {
         for (long epoch = before[node] + 1; epoch <= Math.min(EPOCHS, heard[node]); epoch++) {
           news.add(newsOf(facts, slot, node, epoch));

@@ -1,10 +1,14 @@
 package obligo.protocol;
 
+import it.unimi.dsi.fastutil.longs.LongImmutableList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.Epochs;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The epoch that each node of a place has reached. It names only those that differ from the usual.
@@ -24,6 +28,7 @@ public final class Frontier {
   private final long[] epochs;
   private final long least;
   private final long most;
+  private @Nullable LongList levels;
 
   private Frontier(int nodes, long usual, int[] others, long[] epochs) {
     this.nodes = nodes;
@@ -85,6 +90,16 @@ public final class Frontier {
 
   public long most() {
     return most;
+  }
+
+  /** The different epochs that its nodes have reached, in ascending order. */
+  public LongList levels() {
+    if (levels == null) {
+      levels =
+          LongImmutableList.toList(
+              LongStream.concat(LongStream.of(usual), Arrays.stream(epochs)).sorted().distinct());
+    }
+    return levels;
   }
 
   /** Whether each of these nodes is at least as far as in another. */

@@ -43,6 +43,7 @@ public final class AskedSource {
   private final int[] nodes;
   private final Heard heard;
   private final Releases releases;
+  private final Crossings crossings;
   private final Deque<Unanswered> unanswered = new ArrayDeque<>();
   private final Deque<Lasting.ToOwner> inbox = new ArrayDeque<>();
 
@@ -53,6 +54,7 @@ public final class AskedSource {
   private final List<Integer> leaving = new ArrayList<>();
 
   private @Nullable Cursor written;
+  private @Nullable KeepersFrontiers frontiers;
 
   /** The weight of the news that it has taken since it last said so. */
   private int taken;
@@ -70,6 +72,7 @@ public final class AskedSource {
     this.source = source;
     nodes = source.nodes();
     this.heard = heard;
+    crossings = new Crossings(nodes);
     restart();
   }
 
@@ -89,6 +92,18 @@ public final class AskedSource {
 
   public Heard heard() {
     return heard;
+  }
+
+  Crossings crossings() {
+    return crossings;
+  }
+
+  /** For a share's first keeper: what it and the second have told a row. */
+  KeepersFrontiers.Told toldWith(AskedSource second, InstanceId row) {
+    if (frontiers == null || !frontiers.hasAsSecond(second.heard)) {
+      frontiers = new KeepersFrontiers(nodes, heard, second.heard);
+    }
+    return frontiers.of(row);
   }
 
   void restart() {

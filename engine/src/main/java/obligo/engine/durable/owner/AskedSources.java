@@ -100,11 +100,7 @@ public final class AskedSources {
   static Frontier through(List<AskedSource> place, AskedSource source, InstanceId row) {
     return source.nodes().length == 1
         ? source.heard().through(row)
-        : place
-            .getFirst()
-            .heard()
-            .through(row)
-            .max(place.getLast().heard().through(row), source.nodes());
+        : place.getFirst().toldWith(place.getLast(), row).ofBoth().through();
   }
 
   private AskedSource numbered(int number, StoredInstance reader) {

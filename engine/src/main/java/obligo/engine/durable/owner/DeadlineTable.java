@@ -17,6 +17,7 @@ import obligo.state.Keys;
 import obligo.state.Row;
 import obligo.state.Table;
 import obligo.state.Tables;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of the {@link Deadlines}, by lane and epoch. Neighbours of one rule mostly share their
@@ -89,6 +90,17 @@ final class DeadlineTable {
     return due;
   }
 
+  /**
+   * Adds those of some epochs until there are about so many, and removes none. Returns the key at
+   * which a further call goes on, or null if that was all.
+   */
+  byte @Nullable [] readOn(
+      long lane, long first, long last, byte @Nullable [] next, int limit, List<InstanceId> due) {
+    List<Row> rows =
+        read(next == null ? endKey(lane, first - 1) : next, endKey(lane, last), limit, due);
+    return due.size() < limit ? null : Keys.after(rows.getLast().key());
+  }
+
   /** No row of the lane has an earlier epoch. */
   long firstEpoch(long lane) {
     return Math.min(Epochs.FOREVER, firstEpochs.get(lane));
@@ -106,11 +118,14 @@ final class DeadlineTable {
   }
 
   private List<Row> read(long lane, long through, int limit, List<InstanceId> due) {
+    byte[] first = firstKeys.computeIfAbsent(lane, _ -> endKey(lane, -1));
+    return read(first, endKey(lane, through), limit, due);
+  }
+
+  private List<Row> read(byte[] first, byte[] end, int limit, List<InstanceId> due) {
     write();
     List<Row> all = new ArrayList<>();
-    byte[] end = endKey(lane, through);
-    byte[] from = firstKeys.computeIfAbsent(lane, _ -> endKey(lane, -1));
-    while (due.size() < limit) {
+    for (byte[] from = first; due.size() < limit; ) {
       int count = Math.ceilDiv(limit - due.size(), Long.SIZE / 4);
       List<Row> rows = tables.scan(Table.DEADLINES, from, end, count);
       rows.forEach(row -> addInstances(row, due));

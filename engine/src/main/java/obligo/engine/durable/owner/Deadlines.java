@@ -19,11 +19,11 @@ import obligo.state.Tables;
 /**
  * The instances to judge again once a source has answered through an epoch. A node's wait in one
  * <b>lane</b> of the {@link DeadlineTable}. A share has one for all its members. Where a rule tells
- * nodes apart, any one may decide it, so there are lanes for the foremost member and for each other
- * too.
+ * nodes apart, any one may decide it, so a second lane is read whenever any member passes one of
+ * its epochs. A match that is ahead of its cursor waits in a lane of its own member.
  */
 final class Deadlines {
-  private static final int FOREMOST = -1;
+  private static final int ANY_MEMBER = -1;
 
   private final DeadlineTable table;
 
@@ -45,11 +45,13 @@ final class Deadlines {
     Frontier through = source.heard().cursor().through();
     if (lookup.waitsForAllNodesAlike() || through.nodes() == 1) {
       add(source.number(), through.least(), next.applyAsLong(through.least()), id);
-    } else if (next.applyAsLong(through.least()) > through.most()) {
-      add(source, FOREMOST, through.most(), next.applyAsLong(through.least()), id);
     } else {
-      for (int node : source.nodes()) {
-        add(source, node, next.applyAsLong(through.at(node)), id);
+      long awaited = -1;
+      for (long reached : through.levels()) {
+        if (reached >= awaited) {
+          awaited = next.applyAsLong(reached);
+          add(source, ANY_MEMBER, reached, awaited, id);
+        }
       }
     }
   }
@@ -102,12 +104,15 @@ final class Deadlines {
         source,
         through.most(),
         (lane, epoch) -> due.addAll(table.take(lane, epoch, limit - due.size())));
+    if (source.nodes().length > 1) {
+      source.crossings().read(table, laneOf(source, ANY_MEMBER), through, limit, due);
+    }
     if (hasMembersDue(source, through.most())) {
       firstOfMembers.put(
           source.number(),
           Arrays.stream(source.nodes())
               .mapToLong(node -> table.firstEpoch(laneOf(source, node)))
-              .reduce(table.firstEpoch(laneOf(source, FOREMOST)), Math::min));
+              .reduce(table.firstEpoch(laneOf(source, ANY_MEMBER)), Math::min));
     }
     if (due.size() < limit) {
       taken.put(source.number(), through);
@@ -125,7 +130,7 @@ final class Deadlines {
     Frontier through = source.heard().cursor().through();
     takerOfLaneAndEpoch.accept((long) source.number(), through.least());
     if (hasMembersDue(source, last)) {
-      takerOfLaneAndEpoch.accept(laneOf(source, FOREMOST), through.most());
+      takerOfLaneAndEpoch.accept(laneOf(source, ANY_MEMBER), through.least());
       for (int node : source.nodes()) {
         takerOfLaneAndEpoch.accept(laneOf(source, node), through.at(node));
       }

@@ -1,5 +1,7 @@
 package obligo.engine.durable.owner;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import obligo.engine.durable.rows.GapRanges;
@@ -39,6 +42,13 @@ public final class Heard {
 
   private final int[] nodes;
   private final Map<Integer, GapRanges> gaps = new TreeMap<>();
+  private long changes;
+
+  /**
+   * How far the rows have been answered, by the first of each run that has the same answers. It is
+   * filled when it is needed, and emptied at each change.
+   */
+  private final NavigableMap<InstanceId, @Nullable Frontier> runs = new TreeMap<>();
 
   /**
    * By the first row that they hold for, the further gaps that a search of the past has found. A
@@ -87,6 +97,32 @@ public final class Heard {
   public void moveTo(Cursor next) {
     cursors.removeIf(older -> !next.end().isBefore(older.end()));
     cursors.addFirst(next);
+    noteChange();
+  }
+
+  private void noteChange() {
+    changes++;
+    runs.clear();
+  }
+
+  /** A running count of the changes of what any row has been told. */
+  long changes() {
+    return changes;
+  }
+
+  /** All rows from that one up to this have been told of the same epochs and gaps. */
+  InstanceId firstToldTheSameAs(InstanceId row) {
+    if (runs.isEmpty()) {
+      runs.put(InstanceId.firstOf(0), null);
+      runs.put(first, null);
+      for (Cursor cursor : cursors) {
+        runs.put(cursor.end(), null);
+        cursor.leftOut().values().forEach(from -> runs.put(from, null));
+      }
+    }
+    InstanceId ofEpochs = requireNonNull(runs.floorKey(row));
+    InstanceId ofGaps = gapsOfLaterRows.floorKey(row);
+    return ofGaps != null && ofEpochs.isBefore(ofGaps) ? ofGaps : ofEpochs;
   }
 
   /** Makes room for rows from this place on, before which all rows so far have been asked. */
@@ -95,7 +131,7 @@ public final class Heard {
       Cursor empty = new Cursor(cursor().mark(), place, cursor().through());
       first = place;
       cursors.clear();
-      cursors.add(empty);
+      moveTo(empty);
     }
   }
 
@@ -118,7 +154,10 @@ public final class Heard {
   Frontier through(InstanceId instance) {
     for (Cursor cursor : cursors) {
       if (instance.isBefore(cursor.end()) && !isNeverAsked(instance)) {
-        return cursor.leftOut().isEmpty() ? cursor.through() : withoutTheLeftOut(cursor, instance);
+        return cursor.leftOut().isEmpty()
+            ? cursor.through()
+            : runs.computeIfAbsent(
+                firstToldTheSameAs(instance), _ -> withoutTheLeftOut(cursor, instance));
       }
     }
     return Frontier.NOTHING;
@@ -165,7 +204,7 @@ public final class Heard {
     var past = new Gap(gap.node(), gap.from(), last);
     boolean isNew =
         last < gap.to() && add(new Gap(gap.node(), Math.max(gap.from(), last + 1), gap.to()));
-    if (past.from() <= last && !gapsIn(firstRow, past.from(), last).contains(past)) {
+    if (past.from() <= last && !gapsOf(gap.node(), firstRow, past.from(), last).contains(past)) {
       isNew |= addTo(gapsOfLaterRows.computeIfAbsent(firstRow, _ -> new TreeMap<>()), past);
     }
     return isNew;
@@ -174,6 +213,7 @@ public final class Heard {
   private boolean addTo(Map<Integer, GapRanges> byNode, Gap gap) {
     boolean isNew = rangesOf(byNode, gap).add(gap.from(), gap.to());
     if (isNew) {
+      noteChange();
       forgetWhatWasWritten(); // A successor that was told of it again would begin no review.
     }
     return isNew;
@@ -185,14 +225,28 @@ public final class Heard {
 
   /** What lies of a row's gaps in a range of epochs. */
   List<Gap> gapsIn(InstanceId row, long from, long to) {
+    return gapsIn(row, byNode -> within(byNode, from, to));
+  }
+
+  /** The same for one node. */
+  List<Gap> gapsOf(int node, InstanceId row, long from, long to) {
+    return gapsIn(
+        row,
+        byNode ->
+            byNode.containsKey(node)
+                ? within(Map.of(node, byNode.get(node)), from, to)
+                : List.of());
+  }
+
+  private List<Gap> gapsIn(InstanceId row, Function<Map<Integer, GapRanges>, List<Gap>> choice) {
     if (gapsOfLaterRows.isEmpty()) {
-      return within(gaps, from, to);
+      return choice.apply(gaps);
     }
     Map<Integer, GapRanges> joined = new TreeMap<>();
     Stream.concat(Stream.of(gaps), gapsOfLaterRows.headMap(row, true).values().stream())
-        .flatMap(byNode -> within(byNode, from, to).stream())
+        .flatMap(byNode -> choice.apply(byNode).stream())
         .forEach(gap -> rangesOf(joined, gap).add(gap.from(), gap.to()));
-    return within(joined, from, to);
+    return choice.apply(joined);
   }
 
   private static List<Gap> within(Map<Integer, GapRanges> byNode, long from, long to) {

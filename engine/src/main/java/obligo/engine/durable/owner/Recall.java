@@ -57,8 +57,8 @@ record Recall(DurableContext context, InstanceTable instances, AskedSources sour
       StoredInstance instance, Lookup lookup, Heard heard, int node, boolean isSilence) {
     long through = Math.min(instance.to(lookup), heard.through(instance.id).at(node));
     List<Span> gaps =
-        heard.gapsIn(instance.id, instance.from(lookup), through).stream()
-            .filter(gap -> gap.node() == node && lookup.query() instanceof Query.Events)
+        heard.gapsOf(node, instance.id, instance.from(lookup), through).stream()
+            .filter(_ -> lookup.query() instanceof Query.Events)
             .map(gap -> new Span(gap.from(), gap.to()))
             .toList();
     return new Recollection.Answered(lookup.slot(), node, through, isSilence, gaps);

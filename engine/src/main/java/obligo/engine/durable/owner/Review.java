@@ -13,11 +13,16 @@ import obligo.state.Tables;
  */
 final class Review {
   private static final InstanceId FIRST = InstanceId.firstOf(0);
+  private static final InstanceId END = InstanceId.firstOf(Epochs.FOREVER);
 
   private final Tables tables;
   private final InstanceTable instances;
   private InstanceId next = FIRST;
   private int passesLeft;
+
+  /** It is not stored, so a successor's last pass is whole. */
+  private InstanceId endOfTheLast = END;
+
   private int version = 1;
 
   Review(Tables tables, InstanceTable instances) {
@@ -32,9 +37,13 @@ final class Review {
         });
   }
 
-  /** A pass that has begun is finished first, so that many causes starve no instance. */
+  /**
+   * A pass that has begun goes on, so that many causes starve no instance. It then comes round to
+   * where it is now, so they cost one pass after the last of them.
+   */
   void request() {
     passesLeft = next.equals(FIRST) ? 1 : 2;
+    endOfTheLast = next.equals(FIRST) ? END : next;
   }
 
   void noteVersion(int newest) {
@@ -48,7 +57,7 @@ final class Review {
   List<StoredInstance> take(int limit) {
     List<StoredInstance> rows = List.of();
     while (passesLeft > 0 && rows.isEmpty()) {
-      InstanceTable.Page page = instances.scan(next, InstanceId.firstOf(Epochs.FOREVER), limit);
+      InstanceTable.Page page = instances.scan(next, passesLeft == 1 ? endOfTheLast : END, limit);
       rows = page.rows();
       passesLeft -= page.isLast() ? 1 : 0;
       next = page.isLast() ? FIRST : rows.getLast().id.next();

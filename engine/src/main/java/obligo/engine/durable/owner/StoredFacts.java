@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import obligo.engine.durable.rows.AskedRows;
 import obligo.engine.durable.rows.DurableContext;
+import obligo.engine.durable.rows.GroupFrontier;
 import obligo.engine.durable.rows.Source;
 import obligo.engine.owner.AskedBatch;
 import obligo.logic.Facts;
@@ -18,7 +19,6 @@ import obligo.planner.Lookup;
 import obligo.planner.Need;
 import obligo.planner.Query;
 import obligo.planner.Values;
-import obligo.protocol.Frontier;
 import obligo.protocol.Gap;
 import obligo.protocol.InstanceId;
 import obligo.protocol.Matches;
@@ -68,7 +68,7 @@ final class StoredFacts {
   private final Long2IntMap states = new Long2IntOpenHashMap(2);
 
   /** For each slot that keepers answer, how far the first and the second have. */
-  private final Int2ObjectMap<List<Frontier>> ofKeepers = new Int2ObjectOpenHashMap<>(2);
+  private final Int2ObjectMap<KeepersFrontiers.Told> ofKeepers = new Int2ObjectOpenHashMap<>(2);
 
   private long lastChance;
 
@@ -196,47 +196,51 @@ final class StoredFacts {
       StoredInstance row, Lookup lookup, int slot, AskedRows.@Nullable Row early) {
     List<AskedSource> place = sources.of(row, lookup);
     long to = Math.min(row.to(lookup), lastChance);
-    List<Frontier> known = new ArrayList<>(place.size());
-    long furthest = place.isEmpty() ? Epochs.FOREVER : -1;
-    for (AskedSource source : place) {
-      known.add(
-          early != null
-              ? early.through()
-              : source.offsetOfNodes() > 0
-                  ? known.getFirst()
-                  : AskedSources.through(place, source, row.id));
-      furthest = Math.max(furthest, Math.min(to, known.getLast().most()));
-    }
-    List<LateNodes.Late> late = new ArrayList<>(0);
-    for (int at = 0; at < place.size(); at++) {
-      AskedSource source = place.get(at);
-      Frontier own = source.heard().through(row.id);
-      membersAndGaps += known.get(at).least() < furthest ? source.nodes().length : 0;
-      if (source.offsetOfNodes() == 0) {
-        addLate(late, source.nodes(), known.get(at), furthest);
-      } else if (early == null && lookup.need() != Need.ANY) {
-        ofKeepers.put(slot, List.of(place.getFirst().heard().through(row.id), own));
-      }
-      if (early == null) {
-        addGaps(lookup, slot, source.heard().gapsIn(row.id, row.from(lookup), to), own);
-      }
-      if (known.get(at).least() < to && !row.isSatisfied(lookup, lastChance)) {
-        awaited.add(new Awaited(row, lookup, source, to));
-        isNeverAsked |= source.heard().isNeverAsked(row.id);
-      }
-    }
-    facts.heard(slot, furthest, late.isEmpty() ? LateNodes.NONE : LateNodes.of(late.stream()));
+    GroupFrontier group;
     if (early != null) {
-      addGaps(lookup, slot, early.gaps(), early.through());
+      group = early.frontier();
+    } else if (!place.isEmpty() && place.getFirst().nodes().length > 1) {
+      KeepersFrontiers.Told told = place.getFirst().toldWith(place.getLast(), row.id);
+      group = told.ofBoth();
+      if (lookup.need() != Need.ANY) {
+        ofKeepers.put(slot, told);
+      }
+    } else {
+      addCursorsOfNodes(row, lookup, slot, place, to);
+      return;
     }
+    group.copyEpochsTo(facts, slot, to);
+    if (lookup.query() instanceof Query.Events) {
+      group.copyGapsTo(facts, slot, row.from(lookup), to);
+    }
+    membersAndGaps += group.takeWork() + facts.size(slot);
+    place.forEach(source -> await(new Awaited(row, lookup, source, to), group.through().least()));
   }
 
-  private static void addLate(
-      List<LateNodes.Late> late, int[] nodes, Frontier through, long furthest) {
-    for (int at = 0; through.least() < furthest && at < nodes.length; at++) {
-      if (through.at(nodes[at]) < furthest) {
-        late.add(new LateNodes.Late(nodes[at], through.at(nodes[at])));
+  /** For a place of a few nodes, each of which answers for itself. */
+  private void addCursorsOfNodes(
+      StoredInstance row, Lookup lookup, int slot, List<AskedSource> place, long to) {
+    List<LateNodes.Late> all = new ArrayList<>(place.size());
+    long furthest = place.isEmpty() ? Epochs.FOREVER : -1;
+    for (AskedSource source : place) {
+      long through = Math.min(to, source.heard().through(row.id).least());
+      all.add(new LateNodes.Late(source.nodes()[0], through));
+      furthest = Math.max(furthest, through);
+      if (lookup.query() instanceof Query.Events) {
+        for (Gap gap : source.heard().gapsIn(row.id, row.from(lookup), through)) {
+          facts.gap(slot, gap.node(), gap.from(), gap.to());
+        }
       }
+      await(new Awaited(row, lookup, source, to), through);
+    }
+    facts.heard(slot, furthest, all.size() > 1 ? LateNodes.of(all.stream()) : LateNodes.NONE);
+    membersAndGaps += all.size() + facts.size(slot);
+  }
+
+  private void await(Awaited rest, long through) {
+    if (through < rest.to() && !rest.row().isSatisfied(rest.lookup(), lastChance)) {
+      awaited.add(rest);
+      isNeverAsked |= rest.source().heard().isNeverAsked(rest.row().id);
     }
   }
 
@@ -244,20 +248,9 @@ final class StoredFacts {
    * Both keepers tell of the same matches. Of each node, those count of the one that is further.
    */
   private boolean counts(int slot, int node, boolean isOfTheSecond) {
-    List<Frontier> keepers = ofKeepers.get(slot);
+    KeepersFrontiers.Told keepers = ofKeepers.get(slot);
     return keepers == null
-        || isOfTheSecond == (keepers.getLast().at(node) > keepers.getFirst().at(node));
-  }
-
-  private void addGaps(Lookup lookup, int slot, List<Gap> gaps, Frontier through) {
-    membersAndGaps += gaps.size();
-    for (Gap gap : lookup.query() instanceof Query.Events ? gaps : List.<Gap>of()) {
-      facts.gap(
-          slot,
-          gap.node(),
-          gap.from(),
-          Math.min(gap.to(), Math.min(lastChance, through.at(gap.node()))));
-    }
+        || isOfTheSecond == (keepers.ofTheSecond().at(node) > keepers.ofTheFirst().at(node));
   }
 
   private void addMatch(StoredInstance row, int at, int slot) {

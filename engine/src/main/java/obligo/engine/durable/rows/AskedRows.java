@@ -17,6 +17,7 @@ import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
 import obligo.protocol.Question;
+import org.jspecify.annotations.Nullable;
 
 /** Ordinary obligations about one place, and all that has been answered for them. */
 public final class AskedRows {
@@ -136,6 +137,11 @@ public final class AskedRows {
       return part.gaps;
     }
 
+    /** Those two, for a judgement. All rows that were asked together share it. */
+    public GroupFrontier frontier() {
+      return part.frontier();
+    }
+
     public void onAnswer(Runnable action) {
       whenAnswered = action;
     }
@@ -158,6 +164,14 @@ public final class AskedRows {
     private Peers.Inquiry inquiry = () -> {};
     private int dropped;
     private long weight;
+    private @Nullable GroupFrontier frontier;
+
+    GroupFrontier frontier() {
+      if (frontier == null) {
+        frontier = new GroupFrontier(nodes, through, _ -> GroupFrontier.covered(gaps, through));
+      }
+      return frontier;
+    }
 
     boolean isAnsweredBy(int node, long last) {
       long next = through.at(node) + 1;
@@ -193,6 +207,7 @@ public final class AskedRows {
         epochs[Arrays.binarySearch(nodes, late.node())] = late.through();
       }
       through = Frontier.of(nodes, epochs);
+      frontier = null;
       rows.forEach(row -> row.whenAnswered.run());
     }
 
@@ -201,6 +216,7 @@ public final class AskedRows {
       rows.forEach(row -> row.matches = NONE);
       weight = 0;
       gaps.clear();
+      frontier = null;
       through = Frontier.NOTHING;
     }
   }

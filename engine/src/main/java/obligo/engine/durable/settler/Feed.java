@@ -274,13 +274,13 @@ public final class Feed {
 
   /** Sends an answer if one is due, and returns when the next is. */
   public long answer(long nowMs) {
-    long dueMs = schedule.dueMs(matches.size() + gaps.size() > 0, nowMs);
+    long dueMs = schedule.dueMs(matches.size() > 0, !gaps.isEmpty(), nowMs);
     if (dueMs > nowMs) {
       return dueMs;
     }
     send(Cursor.NO_MARK, 0);
     schedule.rest(nowMs);
-    return schedule.dueMs(/* hasFacts= */ false, nowMs);
+    return schedule.dueMs(/* hasMatches= */ false, /* hasGaps= */ false, nowMs);
   }
 
   public void addBatch(Stored batch) {

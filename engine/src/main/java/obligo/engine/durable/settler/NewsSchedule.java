@@ -101,8 +101,12 @@ final class NewsSchedule {
     isAwaited = Arrays.stream(through).anyMatch(epoch -> epoch >= firstAwaited());
   }
 
-  /** When the next news should leave, given whether the feed holds a match or a gap. */
-  long dueMs(boolean hasFacts, long nowMs) {
+  /**
+   * When the next news should leave, given whether the feed holds a match, and a gap. A gap has an
+   * owner review all its rows, so that of a member waits for those of others, as silence does.
+   */
+  long dueMs(boolean hasMatches, boolean hasGaps, long nowMs) {
+    boolean hasFacts = hasMatches || (hasGaps && nodes.length == 1);
     pauseAtMs = pauseAtMs == UNTIMED ? nowMs + pauseMs : pauseAtMs;
     if (pauseAtMs <= nowMs) {
       pauseAtMs = NEVER;
@@ -111,8 +115,10 @@ final class NewsSchedule {
     if (nodesShort == 0 || isExactDue || ((hasFacts || isAhead) && hasMoved)) {
       return restUntilMs;
     }
-    waitUntilMs = isAwaited ? Math.min(waitUntilMs, nowMs + SILENCE_WAIT_MS) : NEVER;
-    if (waitUntilMs <= nowMs && frontier(/* isExact= */ false).equals(told)) {
+    waitUntilMs = isAwaited || hasGaps ? Math.min(waitUntilMs, nowMs + SILENCE_WAIT_MS) : NEVER;
+    if (!hasGaps
+        && Math.max(waitUntilMs, restUntilMs) <= nowMs
+        && frontier(/* isExact= */ false).equals(told)) {
       isAwaited = false;
       waitUntilMs = NEVER;
     }
