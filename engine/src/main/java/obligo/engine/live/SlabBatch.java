@@ -2,6 +2,7 @@ package obligo.engine.live;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.List;
 import java.util.Objects;
 import obligo.engine.owner.AskedBatch;
 import obligo.engine.owner.SharedRows;
@@ -118,8 +119,8 @@ final class SlabBatch extends AskedBatch {
   public void answered(Answers answers) {
     inbox.add(this, answers.matches());
     noteCoverage(answers);
-    for (int i = 0; i < answers.gaps().size(); i++) {
-      noteGap(answers.gaps().get(i));
+    if (!answers.gaps().isEmpty()) {
+      noteGaps(answers.gaps());
     }
     checkAlarms();
   }
@@ -172,10 +173,13 @@ final class SlabBatch extends AskedBatch {
     firstAlarm = kept == 0 ? Long.MAX_VALUE : slab.epochAt(first);
   }
 
-  private void noteGap(Gap gap) {
+  private void noteGaps(List<Gap> gaps) {
     for (int row = 0; row < obligations().size(); row++) {
-      if (touches(gap, row)) {
-        dropOutlooks(row);
+      for (Gap gap : gaps) {
+        if (touches(gap, row)) {
+          dropOutlooks(row);
+          break;
+        }
       }
     }
   }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import obligo.logic.Facts;
 import obligo.logic.LateNodes;
+import obligo.logic.NodeGaps;
 import obligo.planner.Lookup;
 import obligo.planner.Query;
 import obligo.protocol.Answers;
@@ -45,6 +46,9 @@ public class AskedBatch implements Peers.Listener {
 
   /** The late nodes of each place that has been asked about since the last answer. */
   private @Nullable IdentityHashMap<int[], LateAtAPlace> lateByPlace;
+
+  /** The same for the gaps. */
+  private @Nullable IdentityHashMap<int[], NodeGaps> gapsByPlace;
 
   private final KeptMatches kept;
 
@@ -153,6 +157,7 @@ public class AskedBatch implements Peers.Listener {
     if (!answers.gaps().isEmpty()) {
       gaps = gaps.isEmpty() ? new ArrayList<>() : gaps;
       gaps.addAll(answers.gaps());
+      gapsByPlace = null;
     }
     note(answers.coverage());
   }
@@ -174,6 +179,7 @@ public class AskedBatch implements Peers.Listener {
   @Override
   public void voided() {
     gaps = List.of();
+    gapsByPlace = null;
     newest = null;
     note(Coverage.NOTHING);
   }
@@ -248,14 +254,7 @@ public class AskedBatch implements Peers.Listener {
   }
 
   private int copyEvents(Facts facts, int slot, Query.Events query, int row, long from, long to) {
-    for (int i = 0; i < gaps.size(); i++) {
-      Gap gap = gaps.get(i);
-      if (gap.from() <= to && gap.to() >= from && isAbout(row, gap.node())) {
-        facts.gap(slot, gap.node(), gap.from(), gap.to());
-      }
-    }
-
-    int walked = gaps.size();
+    int walked = gaps.isEmpty() ? 0 : copyGaps(facts, slot, row, from, to);
     for (int at = newestOf(row); at != NONE; at = kept.earlier(at), walked++) {
       long epoch = kept.rows.epoch(at);
       if (epoch >= from && epoch <= to) {
@@ -263,6 +262,29 @@ public class AskedBatch implements Peers.Listener {
       }
     }
     return walked;
+  }
+
+  /** Rows of one place share its gaps, so that the closes of a large group cost each little. */
+  private int copyGaps(Facts facts, int slot, int row, long from, long to) {
+    if (gapsByPlace == null) {
+      gapsByPlace = new IdentityHashMap<>(2);
+    }
+    int walked = 0;
+    NodeGaps own = gapsByPlace.get(obligations.nodesOf(row));
+    if (own == null) {
+      var all = new NodeGaps.Builder();
+      for (Gap gap : gaps) {
+        if (isAbout(row, gap.node())) {
+          all.add(gap.node(), gap.from(), gap.to());
+        }
+      }
+      own = all.build();
+      gapsByPlace.put(obligations.nodesOf(row), own);
+      walked = gaps.size();
+    }
+    int before = facts.size(slot);
+    facts.gaps(slot, own, from, to);
+    return walked + facts.size(slot) - before;
   }
 
   /** Gives a slot one row of an answer about events. */
