@@ -225,6 +225,24 @@ public final class Obligations {
     return isOverdue;
   }
 
+  /** Whether some row asks about several nodes. */
+  public boolean searchesAGroup() {
+    for (int row = 0; row < size; row++) {
+      if (nodesOf(row).length > 1) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Whether a router must give it a first answer as soon as it has routed it, even with no news.
+   * Its owner may ask nothing more until then, so that must wait for no member and no epoch.
+   */
+  public boolean wantsAReceipt() {
+    return isOverdue && searchesAGroup();
+  }
+
   public void setPatient() {
     isPatient = true;
   }

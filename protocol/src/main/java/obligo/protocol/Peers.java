@@ -14,6 +14,11 @@ public interface Peers {
     }
 
     /**
+     * The participant has no room for it, and has just answered all that it will until asked again.
+     */
+    default void handedBack() {}
+
+    /**
      * The hub that was asked is lost. Forget all that it answered: the batch is being asked again
      * from its start. It is never called for a batch that was asked of a node.
      */

@@ -39,28 +39,23 @@ record Absence(Set<Source> sources, Probe probe) {
           batch.arguments(row));
     }
 
-    /** A batch that is answered when the node reaches the epoch, or closes. */
-    Obligations at(int node, long epoch) {
+    /** A batch whose answers tell how far the node is, from this epoch on. */
+    Obligations onFrom(int node, long from) {
       var batch = new Obligations(new int[] {node});
-      batch.add(batch.number(question), keyHigh, keyLow, arguments, epoch, epoch);
-      batch.setOverdue();
+      addTo(batch, node, from, Epochs.FOREVER);
       return batch;
     }
 
-    /** A batch whose answers tell how far the node is, from this epoch on. Nothing has its key. */
-    Obligations onFrom(int node, long from) {
+    /** Has a batch's answers tell how far a node is within some epochs. Nothing has its key. */
+    void addTo(Obligations batch, int node, long from, long to) {
       // An obligation that needs any one match is told of silence only at its end.
       Need need = question.need() == Need.ANY ? Need.EPOCHS : question.need();
-      var batch = new Obligations(new int[] {node});
-      batch.add(
-          batch.number(new Question(question.query(), need)),
-          ~keyHigh,
-          keyLow,
-          arguments,
-          from,
-          Epochs.FOREVER);
+      int number = batch.number(new Question(question.query(), need));
+      int row = batch.add(number, ~keyHigh, keyLow, arguments, from, to);
+      if (batch.isMixed()) {
+        batch.setPlace(row, new int[] {node});
+      }
       batch.setOverdue();
-      return batch;
     }
   }
 }

@@ -11,7 +11,8 @@ import obligo.engine.settler.SettlerLimits;
  *
  * @param workAStep for each task of a node, in events, obligations or instances
  * @param instancesASlice a huge epoch is declared, and parked instances resume, so many at a time
- * @param mostBacklog no more old epochs are opened while so many of their instances await answers
+ * @param mostBacklog no more old epochs are opened while so many of their instances await answers,
+ *     and no more searches while a router has so many rows to take up
  * @param absentEpochs a node is absent once an answer is overdue by so many epochs
  * @param graceMs but it always gets so long to answer a job about the past
  * @param handBackBelow an old job hands back what is open once that is under one part in so many.
@@ -123,6 +124,26 @@ public record CatchUpLimits(
   /** One judgement should have no more steps, which take some tens of milliseconds. */
   int mostSteps() {
     return 128 * foldEvery;
+  }
+
+  /** The least width of the {@link SendWindow}. It lasts for several round trips to a router. */
+  int windowEpochs() {
+    return Math.ceilDiv(absentEpochs, 3);
+  }
+
+  /** So many rows that a router has not answered do not make it late. */
+  int fewSearches() {
+    return mostBacklog >> 12;
+  }
+
+  /** A router whose receipt takes no longer has no queue to speak of. */
+  int promptReceiptMs() {
+    return graceMs / 4;
+  }
+
+  /** A router that owes answers is absent once it has given none for so long. */
+  int absentRouterMs() {
+    return 2 * graceMs;
   }
 
   int reviewEveryMs() {

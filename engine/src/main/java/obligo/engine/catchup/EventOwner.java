@@ -1,10 +1,14 @@
 package obligo.engine.catchup;
 
 import static java.util.Objects.requireNonNull;
+import static obligo.engine.catchup.SendWindow.Stream.NEW;
+import static obligo.engine.catchup.SendWindow.Stream.OLD;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -21,6 +25,7 @@ import obligo.engine.owner.SlowLanes;
 import obligo.engine.owner.Waits;
 import obligo.engine.parallel.Parallelism;
 import obligo.engine.paths.PathMeter;
+import obligo.engine.paths.WorkPath;
 import obligo.engine.rules.PlanCache;
 import obligo.engine.rules.Plans;
 import obligo.formats.BookmarkBytes;
@@ -56,20 +61,36 @@ public final class EventOwner {
   /** An earlier monitor's epoch goes to the live path if so many of its entries are open. */
   private static final int LEAST_RECOVERED_LIVE = 128;
 
+  /** To pass over so many instances counts as one unit of work. */
+  private static final int LEFT_OUT_A_UNIT = 16;
+
   private static final long NO_STAMP = -1;
+
+  /** Which instances of some entries are opened. */
+  private enum Pass {
+    ALL,
+    /** All that an earlier monitor left open. */
+    RECOVERED,
+    /** The window is closed, so those that search a group join the {@link WaitingSearches}. */
+    ALL_BUT_SEARCHES,
+    /** Those, when their turn has come. */
+    SEARCHES
+  }
 
   /** The entries of an epoch that have yet to be opened. */
   private static final class Owed {
+    final Pass pass;
     final long epoch;
     final Batch saved;
     final int end;
     int next;
 
-    Owed(EpochInstances instances, Batch saved, int first) {
-      epoch = instances.epoch();
+    Owed(Pass pass, long epoch, Batch saved, int first, int end) {
+      this.pass = pass;
+      this.epoch = epoch;
       this.saved = saved;
       next = first;
-      end = instances.size();
+      this.end = end;
     }
   }
 
@@ -80,7 +101,10 @@ public final class EventOwner {
   private final CatchUpLimits limits;
   private final Paths paths;
   private final SlowPeers slowPeers;
+  private final SendWindow window;
+  private final WaitingSearches searches;
   private final Handover durable;
+  private final PathMeter meter;
 
   /** Earlier monitors declared the epochs before this one, or began to. */
   private final long firstOwnEpoch;
@@ -94,6 +118,7 @@ public final class EventOwner {
   private long nextToRecover;
   private @Nullable Owed recovering;
   private @Nullable Owed declared;
+  private @Nullable Owed searching;
   private long workDone;
   private long stepMs;
   private long stampOfTheClose = NO_STAMP;
@@ -118,12 +143,15 @@ public final class EventOwner {
     this.plans = plans;
     pending = producer.pending();
     PlanCache cache = plans.cache();
-    slowPeers = new SlowPeers(peers, limits);
+    this.meter = meter;
+    slowPeers = new SlowPeers(limits);
+    window = new SendWindow(peers, slowPeers, layout, node, limits);
+    searches = new WaitingSearches(plans);
     var context =
         new OwnerContext(
             layout,
             node,
-            slowPeers,
+            window,
             plans,
             pending,
             durable,
@@ -136,7 +164,7 @@ public final class EventOwner {
             limits,
             parallelism,
             meter);
-    paths = new Paths(context, durable, slowPeers);
+    paths = new Paths(context, durable, slowPeers, window, searches);
     firstOwnEpoch = pending.next();
     present = firstOwnEpoch;
     nextToRecover = pending.firstPendingFrom(0);
@@ -153,6 +181,7 @@ public final class EventOwner {
     long oldBefore = journal.next() - limits.absentEpochs();
     // A close says nothing of how far the others should be, and ends the growth of the heap too.
     slowPeers.tick(present, nowMs);
+    window.tick(present, nowMs);
     paths.beginStep(present - limits.absentEpochs(), journal.next(), nowMs);
     paths.noteShortage(needsTheStore());
     paths.lanes.setClosing(isClosing());
@@ -162,14 +191,17 @@ public final class EventOwner {
       return true;
     }
     boolean mayOpenOld = paths.backlog(oldBefore) < limits.mostBacklog();
-    boolean isLeft = false;
+    // An owner whose budget has been cut must not run ahead by way of its workers.
+    int slabs = budget < limits.workAStep() ? 1 : paths.slabsAtOnce();
+    boolean isLeft = repeat(budget * slabs, () -> searchSome(budget / 2));
+    paths.openChosen();
+    boolean isPresentLeft = false;
     if (mayOpenOld || pending.firstIncomplete() >= oldBefore) {
-      // An owner whose budget has been cut must not run ahead by way of its workers.
-      int slabs = budget < limits.workAStep() ? 1 : paths.slabsAtOnce();
-      isLeft = repeat(budget / 2 * slabs, () -> declareSome(end, budget / 2, nowMs));
+      boolean hasMore = repeat(budget / 2 * slabs, () -> declareSome(end, budget / 2, nowMs));
       paths.openChosen();
+      isPresentLeft = hasMore && pending.firstIncomplete() >= oldBefore;
+      isLeft |= hasMore;
     }
-    boolean isPresentLeft = isLeft && pending.firstIncomplete() >= oldBefore;
     if (mayOpenOld) {
       isLeft |= repeat(budget / 2, () -> recoverSome(budget / 2));
       paths.openChosen();
@@ -241,7 +273,9 @@ public final class EventOwner {
     long first =
         Math.min(paths.firstOpenEpoch(), startsNoMore ? Epochs.FOREVER : pending.firstUndeclared());
     first = Math.min(first, nextToRecover < firstOwnEpoch ? nextToRecover : Epochs.FOREVER);
-    return Math.min(first, Math.min(epochOf(recovering), epochOf(declared)));
+    return Stream.of(recovering, declared, searching)
+        .mapToLong(EventOwner::epochOf)
+        .reduce(first, Math::min);
   }
 
   private static long epochOf(@Nullable Owed owed) {
@@ -257,15 +291,22 @@ public final class EventOwner {
         paths
             .beginAudit()
             .faults(
-                pending, (epoch, entry, rule) -> isOwed(epoch, entry) || isDurable(epoch, rule));
+                pending,
+                (epoch, entry, rule) -> isOwed(epoch, entry, rule) || isDurable(epoch, rule));
     return Stream.concat(paths.auditSleepers().stream(), misplaced.stream()).toList();
   }
 
-  /** Whether an entry's instances are {@link InstanceState#DECLARED}. */
-  private boolean isOwed(long epoch, int entry) {
+  /** Whether an instance is {@link InstanceState#DECLARED}. */
+  private boolean isOwed(long epoch, int entry, int rule) {
     return (epoch >= nextToRecover && epoch < firstOwnEpoch)
-        || Stream.of(recovering, declared)
-            .anyMatch(owed -> owed != null && owed.epoch == epoch && entry >= owed.next);
+        || searches.has(epoch, entry, rule)
+        || (has(searching, epoch, entry) && searches.rulesAt(epoch).get(rule))
+        || has(recovering, epoch, entry)
+        || has(declared, epoch, entry);
+  }
+
+  private static boolean has(@Nullable Owed owed, long epoch, int entry) {
+    return owed != null && owed.epoch == epoch && entry >= owed.next && entry < owed.end;
   }
 
   public Waits waits() {
@@ -294,7 +335,7 @@ public final class EventOwner {
 
   private long declareSome(long end, int budget, long nowMs) {
     if (declared != null) {
-      long work = open(declared, budget, /* checksTriggers= */ false);
+      long work = open(declared, budget);
       declared = declared.next < declared.end ? declared : null;
       return work;
     }
@@ -396,36 +437,73 @@ public final class EventOwner {
     EpochInstances earlier = pending.epochInstances(epoch.epoch());
     int firstEntry = earlier == null ? 0 : earlier.size();
     EpochInstances all = declaration.get();
-    declared = all == null ? null : new Owed(all, epoch, firstEntry);
     if (all != null) {
+      boolean mayAllOpen = searches.isEmpty() && searching == null && window.isOpen(NEW);
+      if (mayAllOpen) {
+        window.advance(NEW);
+      }
+      Pass pass = mayAllOpen ? Pass.ALL : Pass.ALL_BUT_SEARCHES;
+      declared = new Owed(pass, all.epoch(), epoch, firstEntry, all.size());
       LateTriggers.giveUp(pending, journal, epoch, all, firstEntry);
     }
+  }
+
+  /** Opens instances that have waited for the window, as far as it allows. */
+  private long searchSome(int budget) {
+    if (searching != null) {
+      long work = open(searching, budget);
+      searching = searching.next < searching.end ? searching : null;
+      return work;
+    } else if (searches.isEmpty()) {
+      return 0;
+    }
+    paths.openFullSlabs();
+    if (!window.isOpen(NEW)) {
+      return 0;
+    }
+    WaitingSearches.Run run = searches.take(stepMs);
+    EpochInstances instances = pending.epochInstances(run.epoch());
+    if (instances == null || areAllDurable(instances, searches.rulesAt(run.epoch())::get)) {
+      return 1;
+    }
+    window.advance(NEW);
+    meter.took(WorkPath.WINDOW);
+    searching = new Owed(Pass.SEARCHES, run.epoch(), read(run.epoch()), run.first(), run.end());
+    return 1L + searching.saved.events().size();
   }
 
   /** Reads only epochs that have something open, so it costs by what is owed. */
   private long recoverSome(int budget) {
     if (recovering != null) {
-      long work = open(recovering, budget, /* checksTriggers= */ true);
+      long work = open(recovering, budget);
       recovering = recovering.next < recovering.end ? recovering : null;
       return work;
     }
-    if (nextToRecover >= firstOwnEpoch || !canRead(nextToRecover)) {
+    if (nextToRecover >= firstOwnEpoch || !canRead(nextToRecover) || !mayOpenAnOldEpoch()) {
       return 0;
     }
     EpochInstances instances = pending.epochInstances(nextToRecover);
     long work = 1L + (instances == null ? 0 : instances.size());
-    if (instances != null && areAllDurable(instances)) {
+    if (instances != null && areAllDurable(instances, _ -> true)) {
       pending.pack(instances);
     } else if (instances != null) {
-      recovering = new Owed(instances, readIfKept(nextToRecover), 0);
+      window.advance(OLD);
+      Batch saved = readIfKept(nextToRecover);
+      recovering = new Owed(Pass.RECOVERED, nextToRecover, saved, 0, instances.size());
       work += recovering.saved.events().size();
     }
     nextToRecover = pending.firstPendingFrom(nextToRecover + 1);
     return work;
   }
 
+  private boolean mayOpenAnOldEpoch() {
+    paths.openFullSlabs();
+    return window.isOpen(OLD);
+  }
+
   private long resumeParked() {
-    ParkedInstances.Epoch resumed = paths.parked.takeResumed();
+    ParkedInstances.Epoch resumed =
+        paths.parked.hasResumed() && mayOpenAnOldEpoch() ? paths.parked.takeResumed() : null;
     if (resumed == null) {
       return 0;
     }
@@ -434,7 +512,8 @@ public final class EventOwner {
   }
 
   private long releaseHeld(int budget) {
-    HeldRules.Released released = paths.held.release(budget);
+    HeldRules.Released released =
+        !paths.held.isEmpty() && mayOpenAnOldEpoch() ? paths.held.release(budget) : null;
     return released == null
         ? 0
         : reopen(released.epoch(), released.entriesAndRules(), InstanceState.HELD);
@@ -460,6 +539,7 @@ public final class EventOwner {
     }
     Batch saved = chosen.size() == 0 ? Batch.sealed(epoch, List.of()) : readIfKept(epoch);
     chosen.isOverdue = true;
+    window.advance(OLD);
     open(chosen, from, saved, epoch >= firstOwnEpoch || fillsASlab(instances));
     paths.openChosen();
     return 1L + chosen.events.size() + entriesAndRules.size() / 2;
@@ -470,10 +550,11 @@ public final class EventOwner {
   }
 
   /** If so, the journal may have dropped their epoch. */
-  private boolean areAllDurable(EpochInstances instances) {
+  private boolean areAllDurable(EpochInstances instances, IntPredicate ofRules) {
     for (int entry = 0; entry < instances.size(); entry++) {
       for (int slot = 0; instances.isOpen(entry) && slot < instances.slots(entry); slot++) {
         if (instances.isOpen(entry, slot)
+            && ofRules.test(instances.rule(entry, slot))
             && !isDurable(instances.epoch(), instances.rule(entry, slot))) {
           return false;
         }
@@ -524,7 +605,7 @@ public final class EventOwner {
     }
   }
 
-  private long open(Owed owed, int budget, boolean checksTriggers) {
+  private long open(Owed owed, int budget) {
     EpochInstances instances = pending.epochInstances(owed.epoch);
     if (instances == null) {
       owed.next = owed.end;
@@ -533,14 +614,24 @@ public final class EventOwner {
     int version = versionAt(owed.epoch);
     boolean mayBeDurable = owed.epoch < durable.before();
     var chosen = new Chosen(instances, Math.min(budget, instances.instances()));
+    boolean checksTriggers = owed.pass == Pass.RECOVERED;
+    boolean isSplit = owed.pass == Pass.SEARCHES || owed.pass == Pass.ALL_BUT_SEARCHES;
+    BitSet searchingRules = isSplit ? searches.rulesAt(owed.epoch) : null;
+    int first = owed.next;
+    int leftOut = 0;
     long work = 1;
     for (; owed.next < owed.end && work < budget; owed.next++) {
       int entry = owed.next;
       int slots = instances.isOpen(entry) ? instances.slots(entry) : 0;
       boolean isLost =
           checksTriggers && slots > 0 && !hasItsTrigger(instances, entry, owed.saved.events());
-      for (int slot = 0; slot < slots; slot++, work++) {
+      for (int slot = 0; slot < slots; slot++) {
         int rule = instances.rule(entry, slot);
+        if (searchingRules != null && searchingRules.get(rule) != (owed.pass == Pass.SEARCHES)) {
+          leftOut++;
+          continue;
+        }
+        work++;
         if (!instances.isOpen(entry, slot) || (mayBeDurable && isDurable(owed.epoch, rule))) {
           continue;
         }
@@ -556,9 +647,12 @@ public final class EventOwner {
         }
       }
     }
-    chosen.isOverdue = checksTriggers || owed.epoch < delayedBefore;
+    if (owed.pass == Pass.ALL_BUT_SEARCHES) {
+      searches.add(new WaitingSearches.Run(owed.epoch, first, owed.next, leftOut));
+    }
+    chosen.isOverdue = checksTriggers || owed.pass == Pass.SEARCHES || owed.epoch < delayedBefore;
     open(chosen, InstanceState.DECLARED, owed.saved, !checksTriggers || fillsASlab(instances));
-    return work;
+    return work + leftOut / LEFT_OUT_A_UNIT;
   }
 
   /** A slab costs much less for each instance than a job, but its batches span only two epochs. */

@@ -51,24 +51,37 @@ final class Overflows {
   private final OwnerContext owner;
   private final Supplier<List<InstanceHolder>> holders;
   private final SlowPeers slowPeers;
+  private final WaitingSearches searches;
   private final Map<Absence.Source, Progress> probed = new HashMap<>();
 
-  Overflows(OwnerContext owner, Supplier<List<InstanceHolder>> holders, SlowPeers slowPeers) {
+  Overflows(
+      OwnerContext owner,
+      Supplier<List<InstanceHolder>> holders,
+      SlowPeers slowPeers,
+      WaitingSearches searches) {
+    this.searches = searches;
     this.owner = owner;
     this.holders = holders;
     this.slowPeers = slowPeers;
   }
 
   /**
-   * Call this or {@link #rest} about twice a second.
+   * Call this about twice a second.
    *
    * @param withoutRoom the first held epoch of each rule that waits for room
    * @param nextEpoch the first that the journal lacks
    */
-  Overflow review(Map<Rule, Long> withoutRoom, long nextEpoch) {
+  Overflow review(Map<Rule, Long> withoutRoom, boolean awaitsAnAbsentNode, long nextEpoch) {
     // Nodes that are paused for this keep enough epochs in hand for the one that is furthest
     // behind.
     long longBefore = nextEpoch - 2 * LONGEST_NEAR_WINDOW;
+    if (searches.nextEpoch() < longBefore
+        && searches.hasMovedSince(owner.clock().getAsLong() - SLOW_ANSWER_MS)) {
+      // The window moves without any ledger, so a pause helps whoever else has stopped.
+      return new Overflow(searches.typesAt(owner.pending().next()), true, Shortage.PEERS_TIME);
+    } else if (awaitsAnAbsentNode) {
+      return rest();
+    }
     Map<Rule, Long> late = atSlowPeers();
     Map<Rule, Long> waiting = new HashMap<>(withoutRoom);
     late.keySet().removeIf(rule -> !isNear(rule));
@@ -127,7 +140,7 @@ final class Overflows {
   }
 
   /** For when no pause of the ledger is called for. */
-  Overflow rest() {
+  private Overflow rest() {
     probed.values().forEach(each -> each.inquiry.cancel());
     probed.clear();
     return Overflow.NONE;

@@ -20,14 +20,13 @@ import obligo.engine.owner.Waits;
 import obligo.engine.rules.Plans;
 import obligo.model.Epochs;
 import obligo.planner.Plan;
-import obligo.protocol.Answers;
 import obligo.protocol.Peers;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The instances that wait only for absent nodes. Each takes eight bytes here: its trigger is read
  * from the journal again, and its questions are asked again, when one of those nodes gets to an
- * epoch that it reads. Meanwhile an absent node is asked one question for all of them.
+ * epoch that it reads. Meanwhile {@link AbsenceProbes} stand for all of them.
  */
 final class ParkedInstances {
   /** Here and in the pending set. */
@@ -41,9 +40,6 @@ final class ParkedInstances {
     final IntArrayList entriesAndRules = new IntArrayList();
     private long from = Epochs.FOREVER;
 
-    /** The durable path has left the first so many numbers here for good. */
-    private int offered;
-
     private Epoch(long epoch) {
       this.epoch = epoch;
     }
@@ -52,43 +48,53 @@ final class ParkedInstances {
       return entriesAndRules.size() / 2;
     }
 
-    /** Returns whether none is left. */
-    private boolean handOver(Handover durable, Plans plans) {
-      int kept = offered;
-      for (int i = offered; i < entriesAndRules.size(); i += 2) {
+    /** Returns how many the durable path has taken. */
+    private int handOver(Handover durable, Plans plans) {
+      int before = size();
+      int kept = 0;
+      for (int i = 0; i < entriesAndRules.size(); i += 2) {
         if (!durable.has(epoch, plans.inForceAt(epoch).rule(entriesAndRules.getInt(i + 1)))) {
           entriesAndRules.set(kept++, entriesAndRules.getInt(i));
           entriesAndRules.set(kept++, entriesAndRules.getInt(i + 1));
         }
       }
       entriesAndRules.size(kept);
-      offered = kept;
-      return kept == 0;
+      return before - size();
     }
   }
 
   /** Where the instances go that await some nodes, if they await a later epoch than this. */
   private record Place(Waiting waiting, long reached) {}
 
-  private final Peers peers;
+  private final AbsenceProbes probes;
+  private final Predicate<Awaited> isWithASlowRouter;
   private final Predicate<Absence> isOnlySlow;
 
   /** After so many have been resumed, the nodes must show that they have reached the next. */
   private final int instancesASlice;
 
   private final Map<Set<Absence.Source>, Waiting> bySources = new LinkedHashMap<>();
-  private final Map<Absence.Source, Long> reached = new HashMap<>();
   private final Map<List<Awaited.Nodes>, Place> placesOfThisRound = new HashMap<>();
 
   /** Those of one epoch are together, whatever they awaited, so that it is read once. */
   private final NavigableMap<Long, Epoch> resumed = new TreeMap<>();
 
+  /** With those that have been resumed and not yet taken. */
+  private long size;
+
+  private long epochCount;
+  private boolean areProbesStale;
   private long workDone;
 
-  ParkedInstances(Peers peers, Predicate<Absence> isOnlySlow, int instancesASlice) {
+  ParkedInstances(
+      Peers peers,
+      Predicate<Awaited> isWithASlowRouter,
+      Predicate<Absence> isOnlySlow,
+      int instancesASlice) {
     this.isOnlySlow = isOnlySlow;
     this.instancesASlice = instancesASlice;
-    this.peers = peers;
+    this.isWithASlowRouter = isWithASlowRouter;
+    probes = new AbsenceProbes(peers, this::resumeWhatIsReached);
   }
 
   /**
@@ -98,11 +104,14 @@ final class ParkedInstances {
   boolean offer(OpenInstance instance, List<Awaited> awaited) {
     List<Awaited.Nodes> nodes = new ArrayList<>(awaited.size());
     long from = Epochs.FOREVER;
+    workDone++;
     for (Awaited each : awaited) {
+      if (isWithASlowRouter.test(each)) {
+        return false;
+      }
       nodes.add(each.nodes());
       from = Math.min(from, each.firstUnanswered());
     }
-    workDone++;
     Place place = placesOfThisRound.computeIfAbsent(nodes, _ -> placeFor(Absence.of(awaited)));
     if (from > place.reached) {
       place.waiting.add(instance, from);
@@ -112,13 +121,7 @@ final class ParkedInstances {
 
   private Place placeFor(Absence absence) {
     workDone += absence.sources().size();
-    long furthest =
-        isOnlySlow.test(absence)
-            ? Epochs.FOREVER
-            : absence.sources().stream()
-                .mapToLong(each -> reached.getOrDefault(each, -1L))
-                .max()
-                .orElse(-1);
+    long furthest = isOnlySlow.test(absence) ? Epochs.FOREVER : probes.furthestOf(absence);
     return new Place(
         bySources.computeIfAbsent(absence.sources(), _ -> new Waiting(absence)), furthest);
   }
@@ -127,7 +130,20 @@ final class ParkedInstances {
   void probe() {
     placesOfThisRound.clear();
     bySources.values().removeIf(waiting -> waiting.epochs.isEmpty());
-    bySources.values().forEach(Waiting::probe);
+    if (areProbesStale) {
+      areProbesStale = false;
+      bySources.values().forEach(waiting -> probes.want(waiting.absence, waiting.from));
+      probes.send();
+    }
+  }
+
+  private void resumeWhatIsReached() {
+    bySources
+        .values()
+        .removeIf(
+            each -> each.from <= probes.furthestOf(each.absence) && each.resume(instancesASlice));
+    areProbesStale = true;
+    probe();
   }
 
   /** A running count of the instances that it was offered, and of the nodes that it looked at. */
@@ -135,27 +151,35 @@ final class ParkedInstances {
     return workDone;
   }
 
-  /** Forgets those that the durable path has taken. */
-  void handOver(Handover durable, Plans plans) {
-    for (Waiting waiting : List.copyOf(bySources.values())) {
-      if (waiting
-          .epochs
-          .headMap(durable.before())
-          .values()
-          .removeIf(parked -> parked.handOver(durable, plans))) {
-        waiting.review();
-      }
-    }
+  /** Forgets those that the durable path has taken, from this epoch on. */
+  void handOver(long first, Handover durable, Plans plans) {
+    bySources.values().removeIf(waiting -> waiting.handOver(first, durable, plans));
   }
 
   /** Resumes all, as when the rules change. */
   void resumeAll() {
-    List.copyOf(bySources.values()).forEach(each -> each.resume(Long.MAX_VALUE));
+    bySources.values().removeIf(each -> each.resume(Long.MAX_VALUE));
+    probe();
+  }
+
+  boolean hasResumed() {
+    return !resumed.isEmpty();
   }
 
   /** The next epoch whose instances should be opened again, if any. */
   @Nullable Epoch takeResumed() {
-    return resumed.isEmpty() ? null : resumed.pollFirstEntry().getValue();
+    if (resumed.isEmpty()) {
+      return null;
+    }
+    Epoch first = resumed.pollFirstEntry().getValue();
+    size -= first.size();
+    epochCount--;
+    return first;
+  }
+
+  private Epoch epochIn(Map<Long, Epoch> epochs, long epoch) {
+    epochCount += epochs.containsKey(epoch) ? 0 : 1;
+    return epochs.computeIfAbsent(epoch, Epoch::new);
   }
 
   long firstEpoch() {
@@ -167,12 +191,12 @@ final class ParkedInstances {
 
   /** How many there are, with those that have been resumed and not yet taken. */
   long size() {
-    return epochs().mapToLong(Epoch::size).sum();
+    return size;
   }
 
   /** The heap that they take, by estimate. */
   long bytes() {
-    return epochs().mapToLong(each -> EPOCH_BYTES + (long) INSTANCE_BYTES * each.size()).sum();
+    return EPOCH_BYTES * epochCount + INSTANCE_BYTES * size;
   }
 
   void visit(InstanceVisitor visitor) {
@@ -215,40 +239,24 @@ final class ParkedInstances {
   private final class Waiting {
     private final Absence absence;
     private final NavigableMap<Long, Epoch> epochs = new TreeMap<>();
-    private final List<Peers.Inquiry> probes = new ArrayList<>();
     private long from = Epochs.FOREVER;
-    private long probed = Epochs.FOREVER;
 
     Waiting(Absence absence) {
       this.absence = absence;
     }
 
     void add(OpenInstance instance, long awaitedFrom) {
-      Epoch parked = epochs.computeIfAbsent(instance.epoch(), Epoch::new);
+      Epoch parked = epochIn(epochs, instance.epoch());
+      size++;
+      areProbesStale |= awaitedFrom < from;
       parked.entriesAndRules.add(instance.entry());
       parked.entriesAndRules.add(instance.rule());
       parked.from = Math.min(parked.from, awaitedFrom);
       from = Math.min(from, awaitedFrom);
     }
 
-    void probe() {
-      if (probed == from) {
-        return;
-      }
-      probed = from;
-      probes.forEach(Peers.Inquiry::cancel);
-      probes.clear();
-      for (Absence.Source source :
-          epochs.isEmpty() ? Set.<Absence.Source>of() : absence.sources()) {
-        probes.add(
-            peers.ask(
-                source.participant(),
-                absence.probe().at(source.node(), from),
-                new Arrival(this, source, from)));
-      }
-    }
-
-    void resume(long mostInstances) {
+    /** Returns whether none is left. */
+    boolean resume(long mostInstances) {
       long taken = 0;
       // What was probed for comes first. It cannot be parked again, so each probe is progress.
       for (Epoch first :
@@ -257,47 +265,33 @@ final class ParkedInstances {
           break;
         }
         epochs.remove(first.epoch);
-        resumed
-            .computeIfAbsent(first.epoch, Epoch::new)
-            .entriesAndRules
-            .addAll(first.entriesAndRules);
+        epochCount--;
+        epochIn(resumed, first.epoch).entriesAndRules.addAll(first.entriesAndRules);
         taken += first.size();
       }
-      probed = -1;
-      review();
+      return review();
     }
 
-    /** Comes after epochs have been removed. */
-    void review() {
+    /** Returns whether none is left. */
+    boolean handOver(long first, Handover durable, Plans plans) {
+      int before = epochs.size();
+      for (var each = epochs.subMap(first, durable.before()).values().iterator();
+          each.hasNext(); ) {
+        Epoch parked = each.next();
+        size -= parked.handOver(durable, plans);
+        if (parked.size() == 0) {
+          each.remove();
+          epochCount--;
+        }
+      }
+      return epochs.size() < before && review();
+    }
+
+    /** Comes after epochs have been removed, and returns whether none is left. */
+    private boolean review() {
       from = epochs.values().stream().mapToLong(each -> each.from).min().orElse(Epochs.FOREVER);
-      probe();
-      if (epochs.isEmpty()) {
-        bySources.remove(absence.sources());
-      }
+      areProbesStale = true;
+      return epochs.isEmpty();
     }
-  }
-
-  /** Learns that a source has reached an epoch. */
-  private final class Arrival implements Peers.Listener {
-    private final Waiting waiting;
-    private final Absence.Source source;
-    private final long epoch;
-
-    Arrival(Waiting waiting, Absence.Source source, long epoch) {
-      this.waiting = waiting;
-      this.source = source;
-      this.epoch = epoch;
-    }
-
-    @Override
-    public void answered(Answers answers) {
-      if (answers.coverage().least() >= epoch || answers.matches().size() > 0) {
-        reached.merge(source, epoch, Math::max);
-        waiting.resume(instancesASlice);
-      }
-    }
-
-    @Override
-    public void voided() {}
   }
 }

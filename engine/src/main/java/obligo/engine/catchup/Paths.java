@@ -53,6 +53,8 @@ final class Paths {
 
   private final List<List<Chosen>> fullSlabs = new ArrayList<>();
   private final SlowPeers slowPeers;
+  private final SendWindow window;
+  private final WaitingSearches searches;
   private final InstanceRoom room;
   private final Handover durable;
   private final Plans plans;
@@ -80,7 +82,14 @@ final class Paths {
   /** How often it has swapped since nothing was held. */
   private int swaps;
 
-  Paths(OwnerContext owner, Handover durable, SlowPeers slowPeers) {
+  Paths(
+      OwnerContext owner,
+      Handover durable,
+      SlowPeers slowPeers,
+      SendWindow window,
+      WaitingSearches searches) {
+    this.window = window;
+    this.searches = searches;
     this.durable = durable;
     this.slowPeers = slowPeers;
     plans = owner.plans();
@@ -89,7 +98,12 @@ final class Paths {
     limits = owner.limits();
     lanes = owner.lanes();
     jobs = new Jobs(owner);
-    parked = new ParkedInstances(owner.peers(), slowPeers::includesAnyOf, limits.instancesASlice());
+    parked =
+        new ParkedInstances(
+            owner.peers(),
+            window::isWithASlowRouter,
+            slowPeers::includesAnyOf,
+            limits.instancesASlice());
     room = owner.room();
     held = new HeldRules(lanes, room);
     var shared =
@@ -106,7 +120,7 @@ final class Paths {
             owner.parallelism(),
             owner.paths());
     live = new LivePath(shared, new FromLive(), limits.foldEvery(), limits.fewFacts());
-    overflows = new Overflows(owner, this::holders, slowPeers);
+    overflows = new Overflows(owner, this::holders, slowPeers, searches);
     versionSeen = plans.rulebook().version();
   }
 
@@ -121,6 +135,15 @@ final class Paths {
     nowMs = timeMs;
     jobs.tick(nowMs);
     lanes.beginStep();
+    durable.noteBacklog(searches.nextEpoch());
+    // This comes first, so that nothing is parked which the durable path has.
+    if (handedOverBefore < durable.before()) {
+      jobs.handOver(durable);
+      live.handOver(durable);
+      held.handOver(durable, plans);
+      parked.handOver(handedOverBefore, durable, plans);
+      handedOverBefore = durable.before();
+    }
     reviewTheRoom();
     held.review(nowMs);
     boolean beginsATurn = nextEpoch / 2 > turn;
@@ -130,19 +153,17 @@ final class Paths {
       // To ask again costs more than to go on waiting. So while there is room, a mere pause parks
       // nothing.
       long absentBefore = overdueBefore - (room.needsReview() ? 0 : limits.absentEpochs());
-      Predicate<InstanceHolder> mayStay = room.isHalfFull() ? _ -> false : slowPeers::areAwaitedBy;
-      live.park(nowMs - jobs.patienceMs(), absentBefore, slowPeers::areAwaitedBy);
+      Predicate<InstanceHolder> mayStay = room.isHalfFull() ? _ -> false : this::awaitsASlowPeer;
+      live.park(nowMs - jobs.patienceMs(), absentBefore, this::awaitsASlowPeer);
       live.handOnStragglers(nowMs - limits.handBackAfterMs(), limits.handBackBelow(), mayStay);
       jobs.review(absentBefore, parked, mayStay);
       parkedAtMs = parked.firstEpoch() < Epochs.FOREVER ? nowMs : parkedAtMs;
-      parked.handOver(durable, plans);
       parkedPart = room.partTakenBy(parked.bytes());
       keepsParked = shouldKeepParked(nextEpoch);
       durable.noteLag(slowPeers.lagEpochs());
       durable.noteParked(parked.firstEpoch(), keepsParked);
       swapIfStandingStill();
-      overflow =
-          awaitsAnAbsentNode() ? overflows.rest() : overflows.review(held.withoutRoom(), nextEpoch);
+      overflow = overflows.review(held.withoutRoom(), awaitsAnAbsentNode(), nextEpoch);
     }
     if (versionSeen < plans.rulebook().version()) {
       versionSeen = plans.rulebook().version();
@@ -150,12 +171,12 @@ final class Paths {
       live.followVersions();
       parked.resumeAll();
     }
-    if (handedOverBefore < durable.before()) {
-      handedOverBefore = durable.before();
-      jobs.handOver(durable);
-      live.handOver(durable);
-      held.handOver(durable, plans);
-    }
+  }
+
+  /** By a sample of one of its instances. */
+  private boolean awaitsASlowPeer(InstanceHolder holder) {
+    return slowPeers.areAwaitedBy(holder)
+        || holder.awaitedByOne().stream().anyMatch(window::isWithASlowRouter);
   }
 
   /**
@@ -203,9 +224,9 @@ final class Paths {
         .sum();
   }
 
-  /** The heap that held and parked instances take, as a part of the room for open ones. */
+  /** The heap that waiting instances take, as a part of the room for open ones. */
   double partThatWaits() {
-    return held.partOfTheRoom() + parkedPart;
+    return held.partOfTheRoom() + parkedPart + room.partTakenBy(searches.bytes());
   }
 
   Overflow overflow() {
@@ -285,7 +306,7 @@ final class Paths {
     }
     List<InstanceHolder> inTheWay =
         holders().stream()
-            .filter(each -> each.startedMs() <= sinceMs && !slowPeers.areAwaitedBy(each))
+            .filter(each -> each.startedMs() <= sinceMs && !awaitsASlowPeer(each))
             .filter(each -> hasARuleThatIsStuck(each, sinceMs))
             .toList();
     inTheWay.forEach(each -> each.evict(InstanceState.HELD, this::hold));
@@ -401,7 +422,11 @@ final class Paths {
 
   long firstOpenEpoch() {
     return LongStream.of(
-            live.firstOpenEpoch(), jobs.firstOpenEpoch(), parked.firstEpoch(), held.firstEpoch())
+            live.firstOpenEpoch(),
+            jobs.firstOpenEpoch(),
+            parked.firstEpoch(),
+            held.firstEpoch(),
+            searches.firstEpoch())
         .min()
         .orElseThrow();
   }
@@ -412,6 +437,7 @@ final class Paths {
     jobs.countWaits(epoch, waits);
     durable.countWaits(epoch, waits);
     parked.countWaits(plans, waits);
+    searches.countWaits(pending, waits);
     lanes.forEachOverdue((rule, count) -> waits.addCostly(nameOf(rule), count));
     jobs.lateAtSettlers(epoch).forEach((rule, count) -> waits.addCostly(nameOf(rule), count));
     held.forEach(

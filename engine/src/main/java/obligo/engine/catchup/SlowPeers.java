@@ -13,11 +13,10 @@ import obligo.protocol.Peers;
  * gets. A slow one is overdue too, but its answers go on. What it has been asked should be left
  * with it, since to ask again would add to its backlog and go to the end of its queue.
  */
-final class SlowPeers implements Peers {
+final class SlowPeers {
   /** The gate slows a ledger before its peers are further behind than this. */
   private static final int LONGEST_LAG_MS = 240_000;
 
-  private final Peers peers;
   private final CatchUpLimits limits;
 
   /** By node or hub that is slow, when it will count as absent unless it gets further. */
@@ -29,8 +28,7 @@ final class SlowPeers implements Peers {
   private long present;
   private long nowMs;
 
-  SlowPeers(Peers peers, CatchUpLimits limits) {
-    this.peers = peers;
+  SlowPeers(CatchUpLimits limits) {
     this.limits = limits;
   }
 
@@ -70,29 +68,14 @@ final class SlowPeers implements Peers {
     return slowUntilMs.containsKey(peer);
   }
 
-  @Override
-  public Inquiry ask(int participant, Obligations batch, Listener listener) {
-    return peers.ask(participant, batch, new Watch(participant, batch.lastEpoch(), listener));
+  /** Returns what listens to a batch's answers, and passes them on. */
+  Peers.Listener watch(int participant, Obligations batch, Peers.Listener listener) {
+    return new Watch(participant, batch.lastEpoch(), listener);
   }
 
-  @Override
-  public int routeTo(int node, long keyHigh) {
-    return peers.routeTo(node, keyHigh);
-  }
-
-  @Override
-  public int lanes() {
-    return peers.lanes();
-  }
-
-  @Override
-  public boolean hasCredit(int participant) {
-    return peers.hasCredit(participant);
-  }
-
-  private final class Watch implements Listener {
+  private final class Watch implements Peers.Listener {
     private final int participant;
-    private final Listener listener;
+    private final Peers.Listener listener;
 
     /** A node that has stopped can still answer new batches for the epochs before this one. */
     private final long due;
@@ -102,7 +85,7 @@ final class SlowPeers implements Peers {
 
     private Coverage heard = Coverage.NOTHING;
 
-    Watch(int participant, long last, Listener listener) {
+    Watch(int participant, long last, Peers.Listener listener) {
       this.participant = participant;
       this.last = last;
       due = Math.min(present, last);

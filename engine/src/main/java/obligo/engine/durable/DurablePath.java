@@ -119,6 +119,7 @@ public final class DurablePath implements Handover {
   private boolean isCopyingLeft;
   private boolean isHeapShort;
   private long lagEpochs;
+  private long firstUnasked = Epochs.FOREVER;
   private long saved;
   private InstanceId endOfSaved;
   private long handedOver;
@@ -204,7 +205,12 @@ public final class DurablePath implements Handover {
 
   @Override
   public void noteLag(long epochs) {
-    lagEpochs = Math.min(epochs, MOST_AGES_OF_LAG * context.durability().ageEpochs());
+    lagEpochs = epochs;
+  }
+
+  @Override
+  public void noteBacklog(long firstEpoch) {
+    firstUnasked = firstEpoch;
   }
 
   @Override
@@ -303,7 +309,7 @@ public final class DurablePath implements Handover {
     nowMs = timeMs;
     long settleAtMs = settler.step(rowsAStep, nowMs);
     boolean isLeft = false;
-    intake.noteDeclared(pending.firstUndeclared(), nowMs);
+    intake.noteDeclared(Math.min(pending.firstUndeclared(), firstUnasked), nowMs);
     long oldEnough = endOfTheOld();
     boolean mayJudge = pacing.mayJudge(nowMs);
     boolean mayDecide = !producer.congested() && !failures.isFull();
@@ -356,10 +362,11 @@ public final class DurablePath implements Handover {
     boolean areAllOld = closedAtMs <= nowMs - ageMs;
     long declared = pending.firstUndeclared();
     long age = context.durability().ageEpochs();
+    long lag = Math.clamp(Math.max(lagEpochs, declared - firstUnasked), 0, MOST_AGES_OF_LAG * age);
     long end =
         isHeapShort
             ? context.journal().next() - Math.min(age, AGE_IN_A_SHORTAGE)
-            : endOfTheRun(declared - age - lagEpochs);
+            : endOfTheRun(declared - age - lag);
     // No other path has the instances that were put back after a loss.
     end = Math.max(end, producer.shelved().lostVerdicts().cut());
     return areAllOld ? declared : Math.min(declared, end);

@@ -48,6 +48,7 @@ final class RoutedBatch {
   private long due;
   private long gapsTaken;
 
+  private boolean owesAReceipt;
   private boolean isAwake;
   private boolean ended;
 
@@ -58,6 +59,7 @@ final class RoutedBatch {
     unsatisfied = rows.size();
     bytes = EMPTY_BYTES + (long) ROW_BYTES * rows.size();
     isUrgent = rows.isUrgent();
+    owesAReceipt = rows.wantsAReceipt();
     dueEpochs = new DueEpochs(rows);
     due = dueEpochs.after(-1);
   }
@@ -214,9 +216,10 @@ final class RoutedBatch {
     }
     List<Gap> untold = gaps == null ? List.of() : gaps.take();
     boolean hasNews = findings != null || !untold.isEmpty();
-    if (!hasNews && !ended && !isDue(coverage)) {
+    if (!hasNews && !ended && !owesAReceipt && !isDue(coverage)) {
       return true;
     }
+    owesAReceipt = false;
     told = coverage;
     due = dueEpochs.after(told.least());
     if (hasNews) {

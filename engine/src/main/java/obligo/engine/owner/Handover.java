@@ -37,5 +37,8 @@ public interface Handover {
    */
   void noteLag(long epochs);
 
+  /** Notes the first epoch with instances that have yet to ask their routers, or else FOREVER. */
+  void noteBacklog(long firstEpoch);
+
   boolean has(long epoch, RulePlan rule);
 }

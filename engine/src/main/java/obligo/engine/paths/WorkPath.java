@@ -8,6 +8,8 @@ public enum WorkPath {
   LIVE,
   /** Catch-up has. */
   CATCH_UP,
+  /** An instance has waited in the journal for its routers. */
+  WINDOW,
   /** A stored instance has been judged. */
   STORE,
   /** A keeper has asked a member for its keys. */

@@ -717,6 +717,7 @@ public final class Sessions implements Peers {
         OutgoingBatch asked = outgoing.get(keyOf(peer, handBack.batch()));
         if (asked != null) {
           asked.hasLeft = false;
+          asked.listener.handedBack();
           handedBack.add(new HandedBack(asked, nowMs + HANDED_BACK_MS));
         }
       }

@@ -41,6 +41,7 @@ class ParkedInstancesTest {
             }
           },
           _ -> false,
+          _ -> false,
           100);
 
   @Test

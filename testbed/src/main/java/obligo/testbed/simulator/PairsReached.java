@@ -18,8 +18,8 @@ final class PairsReached {
   private record Pair(Focus focus, WorkPath path) {
     /**
      * A global rule runs at a hub, which has none of a node's paths and routes its own questions.
-     * Keepers serve only groups. A rule with steps is left to catch-up, which asks a single node
-     * directly, and its questions are too urgent to be relayed.
+     * Keepers and the window serve only groups. A rule with steps is left to catch-up, which asks a
+     * single node directly, and its questions are too urgent to be relayed.
      */
     boolean isPossible() {
       boolean isGlobal = focus.form() == RuleForm.GLOBAL;
@@ -27,7 +27,7 @@ final class PairsReached {
       return switch (path) {
         case LIVE -> !isGlobal && !hasSteps;
         case CATCH_UP, STORE, TOTALS -> !isGlobal;
-        case KEEPERS -> !isGlobal && focus.isAtAGroup();
+        case KEEPERS, WINDOW -> !isGlobal && focus.isAtAGroup();
         case LANES -> !isGlobal && (focus.isAtAGroup() || !hasSteps);
         case RELAYS -> !hasSteps;
         case INDEX_ON_DISK -> true;

@@ -1,0 +1,281 @@
+package obligo.engine.catchup;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import obligo.engine.owner.Awaited;
+import obligo.model.Layout;
+import obligo.protocol.Answers;
+import obligo.protocol.Coverage;
+import obligo.protocol.DueEpochs;
+import obligo.protocol.Obligations;
+import obligo.protocol.Peers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Flow control between an owner and its routers. The owner opens only so many epochs beyond the
+ * oldest search that a router has yet to take up, so a backlog waits in the journal.
+ *
+ * <p>A router gives a {@linkplain Obligations#wantsAReceipt receipt} for an overdue search as soon
+ * as it has routed it, however far the members are. So no ledger that pauses or lags can close the
+ * window. Searches that are on time want no receipt, until the router's answers are late.
+ */
+final class SendWindow implements Peers {
+  /** Each counts its own epochs, so that neither takes the other's part of the window. */
+  enum Stream {
+    /** Instances that this monitor has declared, and opens for the first time. */
+    NEW,
+    /** Those that were left by an earlier monitor, parked or held. */
+    OLD
+  }
+
+  private static final int STREAMS = Stream.values().length;
+
+  /** However prompt a router is, it is not sent more epochs ahead. */
+  private static final int WIDEST = 1 << 16;
+
+  private final Peers peers;
+  private final SlowPeers slowPeers;
+  private final Layout layout;
+  private final int ownPartition;
+  private final CatchUpLimits limits;
+  private final Int2ObjectMap<Router> routers = new Int2ObjectLinkedOpenHashMap<>();
+  private final long[] opened = new long[STREAMS];
+  private final boolean[] isClosed = new boolean[STREAMS];
+  private long searches;
+  private long present;
+  private long nowMs;
+
+  SendWindow(Peers peers, SlowPeers slowPeers, Layout layout, int node, CatchUpLimits limits) {
+    this.peers = peers;
+    this.slowPeers = slowPeers;
+    this.layout = layout;
+    this.limits = limits;
+    ownPartition = layout.partitionOf(node);
+  }
+
+  /** Notes the time, and the epoch that the owner has come to. */
+  void tick(long epoch, long timeMs) {
+    present = epoch;
+    nowMs = timeMs;
+  }
+
+  /**
+   * Whether another epoch may be opened. Once it has closed, the window stays so until half of it
+   * is free, so that several epochs share their packets and their routers' rounds.
+   */
+  boolean isOpen(Stream stream) {
+    int at = stream.ordinal();
+    int part = isClosed[at] ? 2 : 1;
+    isClosed[at] = false;
+    for (Router router : routers.values()) {
+      isClosed[at] |= router.isFull(at, part) && !router.isAbsent();
+    }
+    return !isClosed[at];
+  }
+
+  /** Notes that an epoch, or a slice of one, is being opened. */
+  void advance(Stream stream) {
+    opened[stream.ordinal()]++;
+  }
+
+  /** Whether an answer is lacking for no node that was named, from a router that is behind. */
+  boolean isWithASlowRouter(Awaited awaited) {
+    Router router =
+        awaited.batch().through() < awaited.to() ? routers.get(awaited.participant()) : null;
+    return router != null && !router.unreceipted.isEmpty() && !router.isAbsent();
+  }
+
+  @Override
+  public Inquiry ask(int participant, Obligations batch, Listener listener) {
+    Listener watched = slowPeers.watch(participant, batch, listener);
+    if (!layout.isHub(participant) || !batch.searchesAGroup()) {
+      return peers.ask(participant, batch, watched);
+    }
+    var search = new Search(routers.computeIfAbsent(participant, Router::new), batch, watched);
+    Inquiry inquiry = peers.ask(participant, batch, search);
+    return () -> {
+      search.router.forget(search);
+      inquiry.cancel();
+    };
+  }
+
+  @Override
+  public int routeTo(int node, long keyHigh) {
+    return peers.routeTo(node, keyHigh);
+  }
+
+  @Override
+  public int lanes() {
+    return peers.lanes();
+  }
+
+  @Override
+  public boolean hasCredit(int participant) {
+    return peers.hasCredit(participant);
+  }
+
+  /** What the owner knows of one router. */
+  private final class Router {
+    private final boolean isOfOwnHub;
+    private final NavigableSet<Search> unreceipted =
+        new TreeSet<>(Comparator.comparingLong(search -> search.number));
+    private long unreceiptedRows;
+
+    /** How many epochs may be opened beyond the first of those. */
+    private long width = limits.windowEpochs();
+
+    private long receiptAtMs;
+
+    /** The search that it is timed by, until that or a later one has its first answer. */
+    private @Nullable Search sample;
+
+    private long sampleDue;
+    private long rowsSinceSample;
+
+    /** When it last answered, or began to owe an answer. */
+    private long heardAtMs;
+
+    private long refusedAtMs = Long.MIN_VALUE;
+
+    Router(int participant) {
+      isOfOwnHub = layout.partitionOf(participant) == ownPartition;
+    }
+
+    /** Whether one part in so many of its window is taken. */
+    boolean isFull(int stream, int part) {
+      return !unreceipted.isEmpty()
+          && (part * (opened[stream] - unreceipted.first().openedBefore[stream]) >= width
+              || part * unreceiptedRows >= limits.mostBacklog());
+    }
+
+    /** A thin flow is never late, since it loads no router. */
+    boolean isLate() {
+      return sample != null
+          && present - sampleDue > limits.windowEpochs() / 2
+          && rowsSinceSample >= limits.fewSearches();
+    }
+
+    /**
+     * An absent router must not hold up the keys of the others. But while the owner's own hub is
+     * away, no verdict could be logged anyway.
+     */
+    boolean isAbsent() {
+      long sinceMs = nowMs - limits.absentRouterMs();
+      return heardAtMs <= sinceMs && (!isOfOwnHub || refusedAtMs > sinceMs);
+    }
+
+    void add(Search search, Obligations batch) {
+      if (sample == null) {
+        heardAtMs = unreceipted.isEmpty() ? nowMs : heardAtMs;
+        sample = search;
+        sampleDue =
+            Math.clamp(new DueEpochs(batch).after(-1), present, present + limits.absentEpochs());
+        rowsSinceSample = 0;
+      }
+      rowsSinceSample += search.rows;
+      if (isLate()) {
+        batch.setOverdue();
+      }
+      width = nowMs - receiptAtMs > limits.graceMs() ? limits.windowEpochs() : width;
+    }
+
+    void expectReceipt(Search search) {
+      if (search.wantsAReceipt && unreceipted.add(search)) {
+        unreceiptedRows += search.rows;
+      }
+    }
+
+    /** A prompt receipt shows that the router could take more, and a late one that it cannot. */
+    void noteFirstAnswer(Search search) {
+      sample = sample == null || sample.number <= search.number ? null : sample;
+      if (forget(search)) {
+        receiptAtMs = nowMs;
+        long ahead = 0;
+        for (int stream = 0; stream < STREAMS; stream++) {
+          ahead = Math.max(ahead, opened[stream] - search.openedBefore[stream]);
+        }
+        width =
+            nowMs - search.askedAtMs <= limits.promptReceiptMs()
+                ? Math.clamp(2 * ahead, width, WIDEST)
+                : Math.max(limits.windowEpochs(), width / 2);
+      }
+    }
+
+    /** Returns whether it was waiting for a receipt. */
+    boolean forget(Search search) {
+      boolean wasThere = search.wantsAReceipt && unreceipted.remove(search);
+      unreceiptedRows -= wasThere ? search.rows : 0;
+      return wasThere;
+    }
+  }
+
+  /** A batch that asks a router about a group. */
+  private final class Search implements Listener {
+    private final Router router;
+    private final Listener listener;
+    private final long number = searches++;
+    private final long[] openedBefore = opened.clone();
+    private final long askedAtMs = nowMs;
+    private final int rows;
+    private final boolean wantsAReceipt;
+    private boolean isAnswered;
+
+    /** Whether an answer has told anything. */
+    private boolean hasNews;
+
+    Search(Router router, Obligations batch, Listener listener) {
+      this.router = router;
+      this.listener = listener;
+      rows = batch.size();
+      router.add(this, batch);
+      wantsAReceipt = batch.wantsAReceipt();
+      router.expectReceipt(this);
+    }
+
+    @Override
+    public void answered(Answers answers) {
+      hear(answers.matches().size() > 0 || answers.coverage().through() >= 0);
+      listener.answered(answers);
+    }
+
+    @Override
+    public void heardSilence(Coverage coverage) {
+      hear(coverage.through() >= 0);
+      listener.heardSilence(coverage);
+    }
+
+    private void hear(boolean isNews) {
+      hasNews |= isNews;
+      router.heardAtMs = isNews ? nowMs : router.heardAtMs;
+      if (!isAnswered) {
+        isAnswered = true;
+        router.noteFirstAnswer(this);
+      }
+    }
+
+    @Override
+    public void handedBack() {
+      if (!hasNews) {
+        router.refusedAtMs = nowMs;
+        beginAgain();
+      }
+    }
+
+    @Override
+    public void voided() {
+      router.heardAtMs = nowMs;
+      beginAgain();
+      listener.voided();
+    }
+
+    private void beginAgain() {
+      isAnswered = false;
+      hasNews = false;
+      router.width = limits.windowEpochs();
+      router.expectReceipt(this);
+    }
+  }
+}

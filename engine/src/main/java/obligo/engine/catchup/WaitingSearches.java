@@ -1,0 +1,142 @@
+package obligo.engine.catchup;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.Set;
+import java.util.stream.Collectors;
+import obligo.engine.owner.Waits;
+import obligo.engine.rules.Plans;
+import obligo.language.Place;
+import obligo.language.Trigger;
+import obligo.model.Epochs;
+import obligo.planner.Plan;
+import obligo.planner.RulePlan;
+import obligo.verdicts.pending.EpochInstances;
+import obligo.verdicts.pending.PendingInstances;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The declared instances that search a group, and wait for the {@link SendWindow}. They are only in
+ * the journal and the pending set. This notes which entries were opened without them.
+ */
+final class WaitingSearches {
+  /** Here and in the pending set. */
+  private static final int RUN_BYTES = 512;
+
+  private static final int PENDING_BYTES = 4;
+
+  /** Entries of one epoch, from the first up to the end, with so many such instances. */
+  record Run(long epoch, int first, int end, int instances) {}
+
+  private final Plans plans;
+
+  /** In the order of their declaration. Only a postponed epoch comes after later ones. */
+  private final Deque<Run> runs = new ArrayDeque<>();
+
+  private final Int2ObjectMap<BitSet> rulesByVersion = new Int2ObjectOpenHashMap<>(1);
+  private long instances;
+  private long takenAtMs = Long.MIN_VALUE;
+
+  WaitingSearches(Plans plans) {
+    this.plans = plans;
+  }
+
+  /** The rules that search a group, of the version that is in force in an epoch. */
+  BitSet rulesAt(long epoch) {
+    return rulesByVersion.computeIfAbsent(
+        plans.rulebook().inForceAt(epoch).number(),
+        version ->
+            plans.version(version).rules().stream()
+                .filter(WaitingSearches::searches)
+                .mapToInt(RulePlan::number)
+                .collect(BitSet::new, BitSet::set, BitSet::or));
+  }
+
+  private static boolean searches(RulePlan rule) {
+    return Plans.allLookups(rule)
+        .anyMatch(each -> each.place() instanceof Place.Named group && group.members().size() > 1);
+  }
+
+  boolean isEmpty() {
+    return runs.isEmpty();
+  }
+
+  void add(Run run) {
+    instances += run.instances;
+    Run last = runs.peekLast();
+    if (last != null && last.epoch == run.epoch && last.end == run.first) {
+      runs.removeLast();
+      runs.add(new Run(run.epoch, last.first, run.end, last.instances + run.instances));
+    } else if (run.instances > 0) {
+      runs.add(run);
+    }
+  }
+
+  /** The epoch of the run that is next to be taken. */
+  long nextEpoch() {
+    return runs.isEmpty() ? Epochs.FOREVER : runs.getFirst().epoch;
+  }
+
+  Run take(long nowMs) {
+    takenAtMs = nowMs;
+    Run run = runs.remove();
+    instances -= run.instances;
+    if (runs.isEmpty() && rulesByVersion.size() > 1) {
+      rulesByVersion.clear();
+    }
+    return run;
+  }
+
+  boolean hasMovedSince(long timeMs) {
+    return takenAtMs > timeMs;
+  }
+
+  long firstEpoch() {
+    long first = Epochs.FOREVER;
+    for (Run run : runs) {
+      first = Math.min(first, run.epoch);
+    }
+    return first;
+  }
+
+  /** The heap that they take, by estimate. */
+  long bytes() {
+    return (long) RUN_BYTES * runs.size() + PENDING_BYTES * instances;
+  }
+
+  /** The event types that start such instances in this epoch. */
+  Set<Integer> typesAt(long epoch) {
+    Plan plan = plans.inForceAt(epoch);
+    return rulesAt(epoch).stream()
+        .mapToObj(rule -> plan.rule(rule).source().trigger())
+        .filter(Trigger.OnEvent.class::isInstance)
+        .map(trigger -> ((Trigger.OnEvent) trigger).type().id())
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** For an audit. */
+  boolean has(long epoch, int entry, int rule) {
+    return runs.stream()
+            .anyMatch(run -> run.epoch == epoch && run.first <= entry && entry < run.end)
+        && rulesAt(epoch).get(rule);
+  }
+
+  void countWaits(PendingInstances pending, Waits waits) {
+    runs.forEach(run -> countWaits(run, pending.epochInstances(run.epoch), waits));
+  }
+
+  private void countWaits(Run run, @Nullable EpochInstances open, Waits waits) {
+    BitSet rules = rulesAt(run.epoch);
+    Plan plan = plans.inForceAt(run.epoch);
+    for (int entry = run.first; open != null && entry < run.end; entry++) {
+      for (int slot = 0; open.isOpen(entry) && slot < open.slots(entry); slot++) {
+        if (open.isOpen(entry, slot) && rules.get(open.rule(entry, slot))) {
+          waits.addCostly(plan.rule(open.rule(entry, slot)).source().name(), 1);
+        }
+      }
+    }
+  }
+}
