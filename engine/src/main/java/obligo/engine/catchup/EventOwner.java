@@ -1,6 +1,7 @@
 package obligo.engine.catchup;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 import static obligo.engine.catchup.SendWindow.Stream.NEW;
 import static obligo.engine.catchup.SendWindow.Stream.OLD;
 
@@ -146,7 +147,8 @@ public final class EventOwner {
     this.meter = meter;
     slowPeers = new SlowPeers(limits);
     window = new SendWindow(peers, slowPeers, layout, node, limits);
-    searches = new WaitingSearches(plans);
+    var room = new InstanceRoom(limits.instanceBytes());
+    searches = new WaitingSearches(plans, room);
     var context =
         new OwnerContext(
             layout,
@@ -156,7 +158,7 @@ public final class EventOwner {
             pending,
             durable,
             new SlowLanes(limits.workAStep(), failures),
-            new InstanceRoom(limits.instanceBytes()),
+            room,
             new KeyDigest(cache.digestSecret()),
             new Facts(cache.pastEpochs()),
             new Evaluator(),
@@ -468,8 +470,9 @@ public final class EventOwner {
     }
     window.advance(NEW);
     meter.took(WorkPath.WINDOW);
-    searching = new Owed(Pass.SEARCHES, run.epoch(), read(run.epoch()), run.first(), run.end());
-    return 1L + searching.saved.events().size();
+    Batch saved = requireNonNullElseGet(run.saved(), () -> read(run.epoch()));
+    searching = new Owed(Pass.SEARCHES, run.epoch(), saved, run.first(), run.end());
+    return 1L + (run.saved() == null ? saved.events().size() : 0);
   }
 
   /** Reads only epochs that have something open, so it costs by what is owed. */
@@ -648,7 +651,7 @@ public final class EventOwner {
       }
     }
     if (owed.pass == Pass.ALL_BUT_SEARCHES) {
-      searches.add(new WaitingSearches.Run(owed.epoch, first, owed.next, leftOut));
+      searches.add(owed.epoch, owed.saved, first, owed.next, leftOut);
     }
     chosen.isOverdue = checksTriggers || owed.pass == Pass.SEARCHES || owed.epoch < delayedBefore;
     open(chosen, InstanceState.DECLARED, owed.saved, !checksTriggers || fillsASlab(instances));

@@ -7,10 +7,12 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.Set;
 import java.util.stream.Collectors;
+import obligo.engine.owner.InstanceRoom;
 import obligo.engine.owner.Waits;
 import obligo.engine.rules.Plans;
 import obligo.language.Place;
 import obligo.language.Trigger;
+import obligo.model.Batch;
 import obligo.model.Epochs;
 import obligo.planner.Plan;
 import obligo.planner.RulePlan;
@@ -19,8 +21,8 @@ import obligo.verdicts.pending.PendingInstances;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The declared instances that search a group, and wait for the {@link SendWindow}. They are only in
- * the journal and the pending set. This notes which entries were opened without them.
+ * The declared instances that search a group, and wait for the {@link SendWindow}. They are in the
+ * journal and the pending set, and this only notes which entries were opened without them.
  */
 final class WaitingSearches {
   /** Here and in the pending set. */
@@ -28,19 +30,28 @@ final class WaitingSearches {
 
   private static final int PENDING_BYTES = 4;
 
-  /** Entries of one epoch, from the first up to the end, with so many such instances. */
-  record Run(long epoch, int first, int end, int instances) {}
+  /** A short backlog keeps its events in this part of the room, and need not decode them again. */
+  private static final double MOST_KEPT = 1.0 / 32;
+
+  /**
+   * Entries of one epoch, from the first up to the end.
+   *
+   * @param saved the epoch, unless it must be read from the journal
+   */
+  record Run(long epoch, int first, int end, @Nullable Batch saved, long bytes) {}
 
   private final Plans plans;
+  private final InstanceRoom room;
 
   /** In the order of their declaration. Only a postponed epoch comes after later ones. */
   private final Deque<Run> runs = new ArrayDeque<>();
 
   private final Int2ObjectMap<BitSet> rulesByVersion = new Int2ObjectOpenHashMap<>(1);
-  private long instances;
+  private long bytes;
   private long takenAtMs = Long.MIN_VALUE;
 
-  WaitingSearches(Plans plans) {
+  WaitingSearches(Plans plans, InstanceRoom room) {
+    this.room = room;
     this.plans = plans;
   }
 
@@ -64,15 +75,28 @@ final class WaitingSearches {
     return runs.isEmpty();
   }
 
-  void add(Run run) {
-    instances += run.instances;
+  /** Takes so many instances, of an epoch's entries from the first up to the end. */
+  void add(long epoch, Batch saved, int first, int end, int instances) {
     Run last = runs.peekLast();
-    if (last != null && last.epoch == run.epoch && last.end == run.first) {
+    long more = (long) PENDING_BYTES * instances;
+    if (last != null && last.epoch == epoch && last.end == first) {
       runs.removeLast();
-      runs.add(new Run(run.epoch, last.first, run.end, last.instances + run.instances));
-    } else if (run.instances > 0) {
-      runs.add(run);
+      runs.add(new Run(epoch, last.first, end, last.saved, last.bytes + more));
+      bytes += more;
+    } else if (instances > 0) {
+      boolean mayKeep = last == null || last.saved != null;
+      long ofEvents = mayKeep ? bytesOf(saved) : 0;
+      mayKeep &= room.partTakenBy(bytes + ofEvents) <= MOST_KEPT;
+      more += RUN_BYTES + (mayKeep ? ofEvents : 0);
+      runs.add(new Run(epoch, first, end, mayKeep ? saved : null, more));
+      bytes += more;
     }
+  }
+
+  private static long bytesOf(Batch saved) {
+    return saved.events().stream()
+        .mapToLong(event -> InstanceRoom.bytesOf(event.words(), event.texts()))
+        .sum();
   }
 
   /** The epoch of the run that is next to be taken. */
@@ -83,7 +107,7 @@ final class WaitingSearches {
   Run take(long nowMs) {
     takenAtMs = nowMs;
     Run run = runs.remove();
-    instances -= run.instances;
+    bytes -= run.bytes;
     if (runs.isEmpty() && rulesByVersion.size() > 1) {
       rulesByVersion.clear();
     }
@@ -104,7 +128,7 @@ final class WaitingSearches {
 
   /** The heap that they take, by estimate. */
   long bytes() {
-    return (long) RUN_BYTES * runs.size() + PENDING_BYTES * instances;
+    return bytes;
   }
 
   /** The event types that start such instances in this epoch. */
