@@ -281,11 +281,6 @@ public final class HubMonitor implements Monitor {
     }
 
     @Override
-    public boolean hasRoom() {
-      return router.hasRoom();
-    }
-
-    @Override
     public void notice(int peer, Notice notice) {
       if (notice instanceof Notice.Lanes needed) {
         laneCount.take(peer, needed);

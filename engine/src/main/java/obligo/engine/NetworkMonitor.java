@@ -158,7 +158,7 @@ final class NetworkMonitor extends LaneMonitor {
     if (rows > 0) {
       rowsHanded += rows;
       rowsInThisStep = 0;
-      toRouter.add(() -> router.onceItHasRoom(() -> fromRouter.add(() -> rowsHanded -= rows)));
+      toRouter.add(() -> fromRouter.add(() -> rowsHanded -= rows));
     }
     toRouter.send();
   }

@@ -1,6 +1,5 @@
 package obligo.engine;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -43,9 +42,6 @@ final class RouterMonitor extends LaneMonitor implements Peers {
 
   /** The network threads whose messages wait for keys to be spelt. */
   private final BitSet spelling = new BitSet();
-
-  /** What gives the network threads their room back, once the router has some. */
-  private final List<Runnable> receipts = new ArrayList<>();
 
   private @Nullable Plans plans;
   private long tasks;
@@ -127,10 +123,6 @@ final class RouterMonitor extends LaneMonitor implements Peers {
     spelling.set(network.number(), isSpelling);
   }
 
-  void onceItHasRoom(Runnable receipt) {
-    receipts.add(receipt);
-  }
-
   @Override
   public void receive(Address from, byte[] packet) {
     throw new UnsupportedOperationException("A lane's network threads take its packets");
@@ -145,10 +137,6 @@ final class RouterMonitor extends LaneMonitor implements Peers {
     }
     networks.forEach(each -> tasks += each.toRouter.run());
     long nextMs = router.step(nowMs, context.limits().workAStep());
-    if (router.hasRoom()) {
-      receipts.forEach(Runnable::run);
-      receipts.clear();
-    }
     networks.forEach(each -> each.fromRouter.send());
     return Math.min(nextMs, report(new Report(router.rowsSearched(), 0, false, Map.of()), nowMs));
   }

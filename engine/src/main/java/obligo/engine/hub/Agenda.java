@@ -1,7 +1,6 @@
 package obligo.engine.hub;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -64,6 +63,10 @@ final class Agenda {
   private static final int STRAGGLER_EPOCHS = 3;
 
   private static final int BUNCH = 32;
+
+  /** The batches that have ended leave the list of open ones once they are one in so many. */
+  private static final int ENDED_PART = 16;
+
   private static final int FORWARDED_BYTES = 64;
   private static final long DROP_MS = 400;
   private static final long CREDIT_MS = 150;
@@ -82,7 +85,7 @@ final class Agenda {
   static final int LOOKS_A_PART = 4;
 
   private final Set<Group> groups = new LinkedHashSet<>();
-  private final Set<Group> withGaps = new HashSet<>();
+  private final List<Group> withGaps = new ArrayList<>();
   private final List<RoutedBatch> open = new ArrayList<>();
   private final List<RoutedBatch> awake = new ArrayList<>();
   private final Map<Lane, Forwarding> unsent = new LinkedHashMap<>();
@@ -91,6 +94,13 @@ final class Agenda {
   private long dueMs = Long.MAX_VALUE;
   private final Present present = new Present();
   private final int cheapNames;
+
+  /** The batches of this round, and how many of them have been answered. */
+  private List<RoutedBatch> ofThisRound = List.of();
+
+  private int answered;
+  private int endedOfOpen;
+  private boolean haveFeedsMoved;
   private long overloadedUntilMs = Long.MIN_VALUE;
   private long workDone;
   private long looks;
@@ -171,6 +181,7 @@ final class Agenda {
     if (++matchesHeld > mostMatches) {
       matchesHeld = 0;
       awake.forEach(RoutedBatch::answerAhead);
+      ofThisRound.subList(answered, ofThisRound.size()).forEach(RoutedBatch::answerAhead);
     }
   }
 
@@ -179,8 +190,23 @@ final class Agenda {
     return batchBytes;
   }
 
-  void noteGap(Group group) {
+  /** Notes that a group has published gaps, which every open batch then looks for. */
+  void noteGaps(Group group) {
     withGaps.add(group);
+  }
+
+  /**
+   * Has those readers of a group answered whose silence may be due. Null stands for all batches.
+   */
+  void noteMove(@Nullable RoutedBatch @Nullable [] readers) {
+    haveFeedsMoved |= readers == null;
+    for (int i = 0; readers != null && i < readers.length; i++) {
+      RoutedBatch reader = readers[i];
+      looks++;
+      if (reader != null) {
+        listIfDue(reader, present.newest());
+      }
+    }
   }
 
   void wake(RoutedBatch batch) {
@@ -230,7 +256,7 @@ final class Agenda {
 
   /** How many moving {@link Laggards} a batch may name. */
   int mostNamed() {
-    return Math.max(Laggards.MOST_NAMED, cheapNames / Math.max(1, open.size()));
+    return Math.max(Laggards.MOST_NAMED, cheapNames / Math.max(1, open.size() - endedOfOpen));
   }
 
   void charge(long parts) {
@@ -259,20 +285,42 @@ final class Agenda {
     return dueMs;
   }
 
-  /** Publishes coverage, and sends the answers that are due. */
-  void answer(long nowMs) {
-    // A batch that is answered may urge a group on.
-    do {
-      boolean mayHaveMoved = !groups.isEmpty() || !withGaps.isEmpty();
-      publish(nowMs);
-      if (mayHaveMoved) {
-        wakeDueBatches(withGaps.isEmpty() ? present.newest() : Epochs.FOREVER);
-      }
-      answerBatches();
-      withGaps.forEach(Group::forgetGaps);
-      withGaps.clear();
-    } while (dueMs == Long.MIN_VALUE);
+  /** Whether {@link #answer} has work left. Nothing may be routed or joined until it has none. */
+  boolean isAnswering() {
+    return answered < ofThisRound.size();
+  }
+
+  /**
+   * Publishes coverage, and sends the answers that are due, or goes on with those of its last call.
+   *
+   * @param budget about so many units of work
+   */
+  void answer(long nowMs, long budget) {
+    long enough = workDone() + budget;
+    if (isAnswering()) {
+      answerUntil(enough);
+    } else {
+      // A batch that is answered may urge a group on.
+      do {
+        beginAnswers(nowMs);
+        answerUntil(enough);
+      } while (dueMs == Long.MIN_VALUE && !isAnswering());
+    }
     dueMs = awake.isEmpty() ? dueMs : Math.min(dueMs, nowMs + CREDIT_MS);
+  }
+
+  private void beginAnswers(long nowMs) {
+    publish(nowMs);
+    if (haveFeedsMoved || !withGaps.isEmpty()) {
+      long horizon = withGaps.isEmpty() ? present.newest() : Epochs.FOREVER;
+      looks += open.size();
+      open.forEach(batch -> listIfDue(batch, horizon));
+    }
+    haveFeedsMoved = false;
+    ofThisRound = List.copyOf(awake);
+    answered = 0;
+    awake.clear();
+    matchesHeld = 0;
   }
 
   private void publish(long nowMs) {
@@ -290,14 +338,9 @@ final class Agenda {
     dueMs = nextMs;
   }
 
-  /** Nearly all batches read nearly all groups, so to list each group's readers would cost more. */
-  private void wakeDueBatches(long horizon) {
-    looks += open.size();
-    open.removeIf(RoutedBatch::hasEnded);
-    for (RoutedBatch batch : open) {
-      if (batch.mayBeDue(horizon)) {
-        list(batch);
-      }
+  private void listIfDue(RoutedBatch batch, long horizon) {
+    if (batch.mayBeDue(horizon) && !batch.hasEnded()) {
+      list(batch);
     }
   }
 
@@ -309,28 +352,39 @@ final class Agenda {
     Prefetch.keep(sum);
   }
 
-  private void answerBatches() {
-    List<RoutedBatch> woken = List.copyOf(awake);
-    awake.clear();
-    matchesHeld = 0;
-    for (int i = 0; i < woken.size(); i++) {
-      if (i % BUNCH == 0) {
-        prefetch(woken.subList(i, Math.min(woken.size(), i + BUNCH)));
+  private void answerUntil(long enoughWork) {
+    while (isAnswering()) {
+      if (answered % BUNCH == 0) {
+        prefetch(ofThisRound.subList(answered, Math.min(ofThisRound.size(), answered + BUNCH)));
       }
-      RoutedBatch batch = woken.get(i);
-      if (!batch.answer(behind)) {
-        list(batch);
-      }
-      workDone += batch.lateNodes() / LATE_NODES_A_PART;
-      looks += batch.takeLooks();
-      if (batch.hasEnded()) {
-        batchBytes -= batch.bytes;
-        batch.bytes = 0;
-      }
-      if (batch.isUrgent() && !batch.hasEnded()) {
-        rounds.hurry();
+      answer(ofThisRound.get(answered++));
+      if (workDone() >= enoughWork && isAnswering()) {
+        return;
       }
     }
-    workDone += woken.size();
+    ofThisRound = List.of();
+    answered = 0;
+    withGaps.forEach(Group::forgetGaps);
+    withGaps.clear();
+    if (ENDED_PART * endedOfOpen > open.size()) {
+      open.removeIf(RoutedBatch::hasEnded);
+      endedOfOpen = 0;
+    }
+  }
+
+  private void answer(RoutedBatch batch) {
+    boolean hadEnded = batch.hasEnded();
+    if (!batch.answer(behind)) {
+      list(batch);
+    }
+    workDone += 1L + batch.lateNodes() / LATE_NODES_A_PART;
+    looks += batch.takeLooks();
+    if (batch.hasEnded() && !hadEnded) {
+      batchBytes -= batch.bytes;
+      endedOfOpen++;
+    }
+    if (batch.isUrgent() && !batch.hasEnded()) {
+      rounds.hurry();
+    }
   }
 }

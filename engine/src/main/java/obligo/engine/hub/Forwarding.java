@@ -28,6 +28,7 @@ final class Forwarding {
 
   private static final int WIDTH = 4;
   private static final int NONE = -1;
+  private static final int PARTS_AN_ORDER = 2;
 
   /** One owner's batch, with the nodes and the epochs that its forwarded rows need. */
   final class Reader implements Legs.Leg {
@@ -90,6 +91,7 @@ final class Forwarding {
       batch.readers[kind] = reader;
       unsent.add(batch);
     }
+    agenda.charge(PARTS_AN_ORDER);
     orders = LongArrays.grow(orders, end + WIDTH);
     orders[end] = (long) row << Integer.SIZE | node;
     orders[end + 1] = from;
@@ -106,7 +108,6 @@ final class Forwarding {
 
   /** Asks the nodes. Nothing may be added afterwards. */
   void send(Peers peers) {
-    agenda.charge(2L * (end / WIDTH));
     batches = unsent.toArray(RoutedBatch[]::new);
     int[] members =
         IntStream.range(0, ordersByNode.length).filter(node -> ordersByNode[node] > 0).toArray();
@@ -121,6 +122,7 @@ final class Forwarding {
     long[] firstEpochs =
         IntStream.of(members).mapToLong(node -> byNode[node].finish().firstEpoch()).toArray();
     var group = new Group(agenda, members, firstEpochs);
+    group.setOnlyReaders(batches);
     for (int member = 0; member < members.length; member++) {
       int node = members[member];
       byNode[node].enrol(group, member, agenda.expectReply(node, firstEpochs[member]));
@@ -131,6 +133,8 @@ final class Forwarding {
       batch.legs().add(group, reader.first, reader.last, reader);
       batch.readers[kind] = null;
     }
+    // A member that never answers must be urged by its readers.
+    agenda.noteMove(batches);
     unsent.clear();
   }
 

@@ -7,10 +7,12 @@ import obligo.model.Epochs;
 import obligo.protocol.Answers;
 import obligo.protocol.Coverage;
 import obligo.protocol.Gap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some nodes, as one route hears them: their gaps and their merged coverage. Its <b>readers</b> are
- * the {@link Legs} of owners' batches.
+ * the {@link Legs} of owners' batches. They see only what it has {@linkplain #publish published},
+ * so members may speak while they are being answered.
  */
 final class Group {
   /** How soon it notices that members which held it back have fallen silent. */
@@ -22,6 +24,7 @@ final class Group {
   private final Agenda agenda;
   private final MergedCoverage coverage;
   private final List<Gap> gaps = new ArrayList<>(0);
+  private final List<Gap> unpublishedGaps = new ArrayList<>(0);
   private final long first;
 
   // These repeat what every reader looks at in every round, so that it lies in one object.
@@ -32,6 +35,10 @@ final class Group {
 
   private int readers;
   private boolean isAwake;
+  private boolean hasNewLead;
+
+  /** Null for a feed. Nearly all batches read those, so to list them would cost more. */
+  private @Nullable RoutedBatch @Nullable [] onlyReaders;
 
   /** Each member is asked about the epochs from its own first one on. */
   Group(Agenda agenda, int[] members, long[] firstEpochs) {
@@ -85,7 +92,7 @@ final class Group {
     return coverage.publishedOf(node);
   }
 
-  /** Those that have been told since the last round. Every reader takes them in the next. */
+  /** Those that this round has published. Every reader takes them in it. */
   List<Gap> gaps() {
     return gaps;
   }
@@ -97,6 +104,11 @@ final class Group {
   void forgetGaps() {
     gaps.clear();
     hasGaps = false;
+  }
+
+  /** No other batch will read it. One that needs no more leaves an empty place. */
+  void setOnlyReaders(@Nullable RoutedBatch[] batches) {
+    onlyReaders = batches;
   }
 
   void addReader() {
@@ -120,14 +132,14 @@ final class Group {
   }
 
   void add(Gap gap) {
-    gaps.add(gap);
-    hasGaps = true;
-    agenda.noteGap(this);
+    unpublishedGaps.add(gap);
+    wake();
   }
 
   /** See {@link MergedCoverage#advance}. */
   void advance(int member, long through, long telling) {
     coverage.advance(member, through, telling);
+    hasNewLead |= coverage.lead() > lead;
     lead = coverage.lead();
     wake();
   }
@@ -160,10 +172,12 @@ final class Group {
     }
   }
 
-  /** Brings the coverage up to date, and returns when to be called again. */
+  /** Brings gaps and coverage up to date, and returns when to be called again. */
   long publish(long nowMs, long present) {
     isAwake = false;
-    coverage.publish(nowMs, present);
+    boolean hasMoved = coverage.publish(nowMs, present) || hasNewLead;
+    hasNewLead = false;
+    Laggards before = laggards;
     through = coverage.published().through();
     if (coverage.takeStragglers(Laggards.MOST_NAMED)) {
       agenda.noteOverload(nowMs);
@@ -172,6 +186,14 @@ final class Group {
         Laggards.of(
             coverage.published().late(), node -> agenda.isMoving(node, nowMs), agenda.mostNamed());
     agenda.charge(late().size() / Agenda.LATE_NODES_A_PART);
+    if (!unpublishedGaps.isEmpty()) {
+      gaps.addAll(unpublishedGaps);
+      unpublishedGaps.clear();
+      hasGaps = true;
+      agenda.noteGaps(this);
+    } else if (hasReaders() && (hasMoved || !laggards.equals(before))) {
+      agenda.noteMove(onlyReaders);
+    }
     return Math.min(
         coverage.deadlineMs(), laggards.areMany() ? nowMs + LOOK_AGAIN_MS : Long.MAX_VALUE);
   }

@@ -38,6 +38,9 @@ final class MergedCoverage {
   /** Members whose last advance left them late. */
   private final BitSet stragglers = new BitSet();
 
+  /** The nodes that are published to have more to say. */
+  private final BitSet unended = new BitSet();
+
   private final Agenda agenda;
   private Coverage published;
   private long common;
@@ -49,6 +52,7 @@ final class MergedCoverage {
   private long lead;
 
   private boolean hasChanged;
+  private boolean hasEnds;
   private long deadlineMs = Long.MAX_VALUE;
   private long leadAtDeadline;
 
@@ -63,6 +67,7 @@ final class MergedCoverage {
     isExcused = new boolean[members.length];
     for (int member = 0; member < members.length; member++) {
       reached[member] = firstEpochs[member] - 1;
+      unended.set(members[member]);
       isExcused[member] = agenda.rounds().isLate(members[member]);
       awaited += reached[member] == common && !isExcused[member] ? 1 : 0;
     }
@@ -88,16 +93,14 @@ final class MergedCoverage {
       hasChanged |= reached[member] < common || awaited == 0;
       reached[member] = through;
       stragglers.set(member, through < common);
+      hasEnds |= through == Epochs.FOREVER;
       lead = Math.max(lead, telling);
     }
   }
 
   /** How far a node is published to have answered. One that is no member has nothing to say. */
   long publishedOf(int node) {
-    int member = Arrays.binarySearch(members, node);
-    return member < 0 || reached[member] == Epochs.FOREVER
-        ? Epochs.FOREVER
-        : publishedOfMember(node);
+    return unended.get(node) ? publishedOfMember(node) : Epochs.FOREVER;
   }
 
   private long publishedOfMember(int node) {
@@ -131,11 +134,17 @@ final class MergedCoverage {
   }
 
   /**
-   * Brings {@link #published} up to date, if it is time to.
+   * Brings what is published up to date, if it is time to. True if that has changed.
    *
    * @param horizon no member is late for want of an epoch after this, which no node has reached
    */
-  void publish(long nowMs, long horizon) {
+  boolean publish(long nowMs, long horizon) {
+    Coverage before = published;
+    boolean hadEnds = hasEnds;
+    for (int member = 0; hadEnds && member < members.length; member++) {
+      unended.set(members[member], reached[member] < Epochs.FOREVER);
+    }
+    hasEnds = false;
     long present = Math.min(lead, horizon);
     boolean isOverdue = nowMs >= deadlineMs;
     if (isOverdue) {
@@ -154,6 +163,7 @@ final class MergedCoverage {
       deadlineMs = nowMs + PATIENCE_MS + (isEarly ? EPOCH_MS : 0);
       leadAtDeadline = present;
     }
+    return hadEnds || !published.equals(before);
   }
 
   private long leastAwaited() {

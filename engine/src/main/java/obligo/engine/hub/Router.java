@@ -3,8 +3,6 @@ package obligo.engine.hub;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -25,10 +23,11 @@ import org.jspecify.annotations.Nullable;
  * Answers obligations about groups, and thin flows of them about single nodes. Each {@link Flow} is
  * either {@linkplain Forwarding forwarded} to the nodes, or joined with their feeds at a {@link
  * Rendezvous}. It works in {@link Rounds}, so that what arrives close together shares its messages.
+ *
+ * <p>It takes whatever comes, so feeds and cancellations never wait behind obligations. Those queue
+ * up to its room. A backlog of them has all the time that rounds leave, and at least half.
  */
 public final class Router implements Answerer {
-
-  private static final int MOST_ARRIVED_ROWS = 1 << 19;
 
   /** A round routes for no longer, or owners would take a hub that is behind for absent. */
   private static final int LONGEST_ROUTING_MS = 1_000;
@@ -36,13 +35,8 @@ public final class Router implements Answerer {
   /** A batch whose windows all began so long ago is of a backlog, or of a state store. */
   private static final int OLD_EPOCHS = 64;
 
-  /** A round routes the backlog for so long, or for as long as it has routed new batches. */
-  private static final int BACKLOG_MS = 100;
-
   /** The time is looked at after so small a part of a step's budget. */
   private static final int PARTS_OF_A_STEP = 8;
-
-  private record Arrival(Obligations batch, Reply reply) {}
 
   /** Rows of a batch that no rendezvous serves yet, and that are routed together. */
   private record Route(Flow flow, Members place, boolean readsFields) {}
@@ -56,17 +50,18 @@ public final class Router implements Answerer {
   private final Supplier<HubLimits> room;
   private final FeedCatalogue feeds;
   private final Agenda agenda = new Agenda(Agenda.CHEAP_NAMES);
-  private final Deque<Arrival> arrivals = new ArrayDeque<>();
+  private final Arrivals arrivals = new Arrivals();
 
   /** Batches about instances that are late already. New ones do not wait behind them. */
-  private final Deque<Arrival> backlog = new ArrayDeque<>();
+  private final Arrivals backlog = new Arrivals();
+
+  private final BacklogShare share = new BacklogShare();
 
   private final Map<FeedCatalogue.Entry, Flow> flowsByFeed = new LinkedHashMap<>();
 
   private final Map<Question, Way> ways = new Object2ObjectOpenHashMap<>();
   private final Members.Directory places = new Members.Directory();
   private HubLimits limits;
-  private long arrivedRows;
 
   /** The first step that found the oldest of the arrivals. */
   private long arrivedAtMs = Long.MAX_VALUE;
@@ -74,11 +69,10 @@ public final class Router implements Answerer {
   /** How many of the arrivals are of this round, which may take several steps to route them. */
   private int leftInRound;
 
-  private boolean isRouting;
   private long routingSinceMs;
 
-  /** When this round stops routing the backlog, once it has begun to. */
-  private long backlogUntilMs;
+  /** Whether the backlog is more than a round has routed in passing. */
+  private boolean isBehind;
 
   /** The router of one of so many equal shares of the keys. */
   public Router(Peers peers, int partition, int partitions) {
@@ -104,19 +98,15 @@ public final class Router implements Answerer {
   /** A hub's answers do not outlive its session, so nothing has been answered before. */
   @Override
   public void accept(Obligations batch, long answeredThrough, Reply reply) {
-    long held =
-        agenda.batchBytes()
-            + arrivedRows * RoutedBatch.ROW_BYTES
-            + (long) (arrivals.size() + backlog.size()) * RoutedBatch.EMPTY_BYTES;
+    long held = agenda.batchBytes() + arrivals.bytes() + backlog.bytes();
     boolean isFull = held > limits.batchBytes() / (Agenda.Era.of(batch).lastsLong() ? 2 : 1);
     if (isFull && reply.handBack(() -> Answers.silence(Coverage.NOTHING))) {
       return;
     }
-    arrivedRows += batch.size();
-    (isOld(batch) ? backlog : arrivals).add(new Arrival(batch, reply));
+    (isOld(batch) ? backlog : arrivals).add(batch, reply);
     if (batch.isUrgent()) {
       agenda.rounds().hurry();
-    } else if (batch.isOverdue()) {
+    } else if (batch.isOverdue() && !isBehind) {
       agenda.rounds().noteStraggler();
     }
   }
@@ -132,42 +122,54 @@ public final class Router implements Answerer {
     return feeds.urgent().hasAnyOf(batch);
   }
 
-  /** False while so many obligations wait to be routed that no more should be read. */
-  public boolean hasRoom() {
-    return arrivedRows < MOST_ARRIVED_ROWS;
-  }
-
   /**
-   * Does what is due of a round, and routes about so many new obligations at most.
+   * Does what is due, with about so many units of work for each of routing and answering.
    *
    * @return when to call again if nothing arrives: {@code nowMs} if work is left
    */
   public long step(long nowMs, int budget) {
-    Rounds rounds = agenda.rounds();
-    leftInRound =
-        nowMs < routingSinceMs + LONGEST_ROUTING_MS ? leftInRound : Math.min(leftInRound, 1);
     arrivedAtMs =
-        arrivals.size() == leftInRound && backlog.isEmpty()
+        arrivals.size() == leftInRound && (isBehind || backlog.isEmpty())
             ? Long.MAX_VALUE
             : Math.min(arrivedAtMs, nowMs);
-    if (isRouting) {
-      routeSome(budget, nowMs);
+    share.beginStep(nowMs);
+    long before = workDone();
+    long dueMs =
+        share.isOwed() && !agenda.isAnswering() ? Long.MAX_VALUE : stepRound(nowMs, budget);
+    if (!isBehind) {
+      return dueMs;
     }
-    while (!isRouting) {
+    // A step serves either the round or the backlog, so the next one's time tells whose it was.
+    boolean isTheBacklogs = dueMs > nowMs && workDone() == before;
+    if (isTheBacklogs) {
+      routeBacklog(budget);
+    }
+    share.endStep(isTheBacklogs, isBehind);
+    return nowMs;
+  }
+
+  private long stepRound(long nowMs, int budget) {
+    Rounds rounds = agenda.rounds();
+    if (agenda.isAnswering()) {
+      agenda.answer(nowMs, budget);
+    } else if (leftInRound > 0) {
+      leftInRound = nowMs < routingSinceMs + LONGEST_ROUTING_MS ? leftInRound : 1;
+      routeArrivals(budget);
+    }
+    while (leftInRound == 0 && !agenda.isAnswering()) {
       switch (rounds.advance(nowMs, newsAtMs(), peers)) {
         case ASK -> {
           tendFlows();
           leftInRound = arrivals.size();
           routingSinceMs = nowMs;
-          backlogUntilMs = Long.MAX_VALUE;
-          arrivedAtMs = backlog.isEmpty() ? Long.MAX_VALUE : arrivedAtMs;
-          routeSome(budget, nowMs);
+          arrivedAtMs = Long.MAX_VALUE;
+          routeArrivals(budget);
         }
         case ANSWER -> {
           // Feeds have gone on meanwhile, and must be joined before their coverage is told.
           tendFlows();
           agenda.askNodes(peers);
-          agenda.answer(nowMs);
+          agenda.answer(nowMs, budget);
         }
         case WAIT -> {
           return rounds.dueMs(newsAtMs());
@@ -196,7 +198,7 @@ public final class Router implements Answerer {
   }
 
   private long newsAtMs() {
-    return arrivals.isEmpty() && backlog.isEmpty() ? agenda.dueMs() : arrivedAtMs;
+    return arrivedAtMs == Long.MAX_VALUE ? agenda.dueMs() : arrivedAtMs;
   }
 
   /** If they are too large together, the largest gives way. */
@@ -211,33 +213,26 @@ public final class Router implements Answerer {
   }
 
   /** The nodes are asked only after the round's last arrival, so that each gets one packet. */
-  private void routeSome(int budget, long nowMs) {
-    for (long routed = 0; routed < budget && leftInRound > 0; leftInRound--) {
-      routed += route(arrivals.remove());
+  private void routeArrivals(int budget) {
+    for (long enough = workDone() + budget; workDone() < enough && leftInRound > 0; leftInRound--) {
+      arrivals.routeNext(this::route);
     }
-    if (leftInRound == 0) {
-      backlogUntilMs =
-          Math.min(backlogUntilMs, nowMs + Math.max(BACKLOG_MS, nowMs - routingSinceMs));
-      for (long routed = 0;
-          routed <= budget / PARTS_OF_A_STEP && nowMs < backlogUntilMs && !backlog.isEmpty(); ) {
-        routed += route(backlog.remove());
-      }
-    }
-    flowsByFeed.values().forEach(Flow::join);
-    isRouting = leftInRound > 0 || (nowMs < backlogUntilMs && !backlog.isEmpty());
-    if (!isRouting) {
+    if (leftInRound > 0) {
+      flowsByFeed.values().forEach(Flow::join);
+    } else {
+      routeBacklog(budget);
       agenda.askNodes(peers);
     }
   }
 
-  /** Returns how many rows it has routed. */
-  private int route(Arrival arrival) {
-    arrivedRows -= arrival.batch.size();
-    if (arrival.reply.isCancelled()) {
-      return 0;
+  /** What it forwards leaves with the next round. */
+  private void routeBacklog(int budget) {
+    long enough = workDone() + budget / PARTS_OF_A_STEP;
+    while (workDone() <= enough && !backlog.isEmpty()) {
+      backlog.routeNext(this::route);
     }
-    route(arrival.batch, arrival.reply);
-    return arrival.batch.size();
+    flowsByFeed.values().forEach(Flow::join);
+    isBehind = !backlog.isEmpty();
   }
 
   private void route(Obligations rows, Reply reply) {

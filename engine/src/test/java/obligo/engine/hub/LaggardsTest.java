@@ -101,7 +101,7 @@ class LaggardsTest {
   private void waitFor(long durationMs) {
     nowMs += durationMs;
     while (agenda.dueMs() < nowMs) {
-      agenda.answer(agenda.dueMs());
+      agenda.answer(agenda.dueMs(), 1);
     }
   }
 
@@ -119,9 +119,9 @@ class LaggardsTest {
       agenda.noteEpoch(node, epoch);
       group.advance(node, epoch, epoch);
     }
-    agenda.answer(nowMs);
+    agenda.answer(nowMs, 1);
     nowMs += 200;
-    agenda.answer(nowMs);
+    agenda.answer(nowMs, 1);
   }
 
   private Legs legsAsking(IntPredicate nodes) {
