@@ -19,6 +19,7 @@ import obligo.cli.traffic.MeteredNetwork;
 import obligo.cli.traffic.Sites;
 import obligo.control.JournalEnd;
 import obligo.engine.Monitor;
+import obligo.engine.NodeMonitor;
 import obligo.formats.BatchBytes;
 import obligo.model.Batch;
 import obligo.model.Layout;
@@ -81,13 +82,18 @@ final class LoadRun {
     this.load = load;
     this.layout = floorplan.layout();
     this.meter =
-        new MeteredNetwork(layout, floorplan.sites(), time, settings.datagrams(), capacity);
+        new MeteredNetwork(layout, floorplan.sites(), time, settings.datagrams(), capacity) {
+          @Override
+          protected long commitMs() {
+            return disks.commitMs();
+          }
+        };
     this.cluster =
         new VirtualCluster(
             new VirtualCluster.Plan(load.rules(), layout, settings.tuning(), load.seed(), parallel),
             time,
             meter,
-            load.subscriber(() -> time.nowMs() + Sites.SERVE_MS - START_MS));
+            load.subscriber(() -> time.nowMs() + disks.commitMs() + Sites.SUBSCRIBER_MS - START_MS));
     this.disks = disks;
     this.lastSavedMs = new long[layout.nodes()];
     this.saveTimes = new SplittableRandom(load.seed());
@@ -164,10 +170,10 @@ final class LoadRun {
         events[layout.hubOf(node)] += sent.get(node).baseline().events();
       }
       // A journal saves in order, so a slow save holds up the next.
-      lastSavedMs[node] = Math.max(lastSavedMs[node] + 1, time.nowMs() + disks.saveMs(saveTimes));
-      time.at(
-          lastSavedMs[node],
-          () -> sent.get(node).batches().forEach(batch -> cluster.save(node, batch)));
+      long saveMs = disks.saveMs(saveTimes, sent.get(node).baseline().events());
+      long sentMs = time.nowMs();
+      lastSavedMs[node] = Math.max(lastSavedMs[node] + 1, sentMs + saveMs);
+      time.at(lastSavedMs[node], () -> save(node, sent.get(node).batches(), sentMs));
     }
     long startNanos = System.nanoTime();
     cluster.runFor(EPOCH_MS);
@@ -175,6 +181,13 @@ final class LoadRun {
     load.catchUp();
     nodes().parallel().forEach(node -> cluster.journal(node).pack(codec));
     return sent.stream().mapToLong(it -> it.baseline().events()).sum();
+  }
+
+  private void save(int node, List<Batch> batches, long sentMs) {
+    batches.forEach(batch -> cluster.save(node, batch));
+    cluster
+        .leader(node)
+        .ifPresent(it -> ((NodeMonitor) it.monitor()).noteSave(time.nowMs() - sentMs));
   }
 
   /**

@@ -12,7 +12,7 @@ class DisksTest {
   void unevenSavesHaveThePercentilesOfARunOnManyMachines() {
     var random = new SplittableRandom(1);
     long[] saves =
-        LongStream.generate(() -> Disks.UNEVEN.saveMs(random)).limit(200_000).sorted().toArray();
+        LongStream.generate(() -> Disks.UNEVEN.saveMs(random, 0)).limit(200_000).sorted().toArray();
 
     assertThat(saves[100_000]).isEqualTo(23);
     assertThat(saves[198_000]).isCloseTo(125, withinPercentage(5));
