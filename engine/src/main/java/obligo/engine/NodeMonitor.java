@@ -428,8 +428,9 @@ public final class NodeMonitor implements Monitor {
             oldestNews, Math.min(sessions.takeOldestNews(), records.follow(journal.next(), nowMs)));
     if (producer.hasNews() || (owner != null && owner.hasNews())) {
       records.noteNews(journal.closed() ? -1 : oldestNews, nowMs);
+      records.noteMatches(sessions.matchesHeard(), producer.unloggedMs(nowMs), nowMs);
     } else {
-      records.noteWritten();
+      records.noteNoNews();
     }
   }
 
@@ -642,7 +643,7 @@ public final class NodeMonitor implements Monitor {
       if (peer == hub && (producer.retryAtMs() <= nowMs || records.mayRide(nowMs))) {
         // A record that is only sent again leaves news that has yet to be judged.
         if (records.mayRide(nowMs)) {
-          records.noteWritten();
+          records.noteWritten(nowMs);
         }
         producer.drain(nowMs, logMessages);
       }

@@ -1,9 +1,12 @@
 package obligo.engine;
 
+import obligo.engine.session.Turns;
+
 /**
  * When a node writes its next record for the verdict log. Each costs a packet, and a pass over the
  * open instances at both ends. So verdicts wait for each other, but only while the oldest epoch
- * that may have proved one is young.
+ * that may have proved one is young, and only until the record is <b>full</b>: until the owner has
+ * heard of as many matches as are worth a packet.
  */
 final class RecordTimer {
   static final long NEVER = Long.MAX_VALUE;
@@ -14,6 +17,15 @@ final class RecordTimer {
   private static final int LEAST_WAIT_MS = 10;
   private static final int EPOCH_MS = 100;
 
+  /** A full record follows the last no sooner, since a busy node's are full at once. */
+  private static final int BETWEEN_FULL_MS = 30;
+
+  /** A log that has left a record unacknowledged for so long is behind, and gets no early ones. */
+  private static final int SLOW_LOG_MS = 600;
+
+  private long matchesHeard;
+  private long matchesWritten;
+  private long writtenMs = Long.MIN_VALUE;
   private long next;
   private long savedAtMs;
   private long dueMs = NEVER;
@@ -49,6 +61,19 @@ final class RecordTimer {
     }
   }
 
+  /**
+   * Follows {@link #noteNews}.
+   *
+   * @param heard a running count
+   * @param unloggedMs how long the oldest record that is not acknowledged has waited
+   */
+  void noteMatches(long heard, long unloggedMs, long nowMs) {
+    matchesHeard = heard;
+    if (heard - matchesWritten >= Turns.FULL_ROWS && unloggedMs < SLOW_LOG_MS) {
+      dueMs = Math.min(dueMs, Math.max(nowMs, writtenMs + BETWEEN_FULL_MS));
+    }
+  }
+
   /** Whether a packet that leaves anyway should take a record along. */
   boolean mayRide(long nowMs) {
     return dueMs == NEVER || dueMs <= nowMs + 2 * LEAST_WAIT_MS;
@@ -58,7 +83,13 @@ final class RecordTimer {
     return dueMs;
   }
 
-  void noteWritten() {
+  void noteWritten(long nowMs) {
+    writtenMs = dueMs == NEVER ? writtenMs : nowMs;
+    matchesWritten = matchesHeard;
+    dueMs = NEVER;
+  }
+
+  void noteNoNews() {
     dueMs = NEVER;
   }
 }

@@ -159,6 +159,7 @@ public final class Sessions implements Peers {
   private boolean areEndsAwaited;
   private boolean hasUnread;
   private long falseMatches;
+  private long matchesHeard;
   private long backlogUntilMs = Long.MIN_VALUE;
   private long oldestNews = NO_NEWS;
   private long relayedAtMs = Long.MIN_VALUE;
@@ -476,6 +477,11 @@ public final class Sessions implements Peers {
     return oldest;
   }
 
+  /** A running count, of its own settler's too. */
+  public long matchesHeard() {
+    return matchesHeard;
+  }
+
   /** How many messages have had matches for other keys than were asked, or may have had. */
   public long falseMatches() {
     return falseMatches;
@@ -650,7 +656,7 @@ public final class Sessions implements Peers {
       writing.accept(with(peer));
       transport.sendBy(peer, nowMs + (turns.areOver() ? 0 : waitMs));
       if (waitMs == ROUND_MS) {
-        turns.sendInTurn(peer);
+        turns.sendInTurn(peer, rows);
       }
     }
   }
@@ -759,6 +765,7 @@ public final class Sessions implements Peers {
       if (asked.getsNoFurtherThan(answers, turns.present() - BEHIND_EPOCHS)) {
         backlogUntilMs = nowMs + BACKLOG_MS;
       }
+      matchesHeard += answers.matches().size();
       asked.take(answers, meter);
       if (answers.isLast()) {
         asked.stopFollowing();
@@ -837,6 +844,7 @@ public final class Sessions implements Peers {
     @Override
     public byte[] takeMessage(int peer) {
       Session session = with(peer);
+      turns.noteSent(peer);
       byte[] message = session.takeMessage();
       if (session.hasMessage()) {
         transport.sendBy(peer, nowMs);

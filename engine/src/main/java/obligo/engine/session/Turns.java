@@ -1,5 +1,6 @@
 package obligo.engine.session;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongRBTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2LongSortedMap;
 import java.util.BitSet;
@@ -12,9 +13,14 @@ import obligo.model.Epochs;
  * other packets meanwhile, since a hub that heard of some nodes early would take the rest for late.
  *
  * <p>Two nodes write to each other in alternate epochs. So each sends a packet for every two, and
- * yet an obligation and its answer each wait for one epoch at most.
+ * yet an obligation and its answer each wait for one epoch at most. A <b>full</b> packet does not
+ * wait for that, but only until the node has no work left. So a node that is behind sends no more
+ * packets than its turns.
  */
-final class Turns {
+public final class Turns {
+  /** So many obligations or matches are worth a packet: its headers are a part of their bytes. */
+  public static final int FULL_ROWS = 128;
+
   /** A frame waits no longer than this, as the next epoch may never end. */
   static final int LONGEST_WAIT_MS = 160;
 
@@ -29,6 +35,11 @@ final class Turns {
 
   /** By the parity of an epoch, the nodes whose frames leave with it. */
   private final BitSet[] nodesDue = {new BitSet(), new BitSet()};
+
+  /** By node, the obligations and matches that wait for a turn. */
+  private final Int2IntOpenHashMap unsentRows = new Int2IntOpenHashMap();
+
+  private final BitSet full = new BitSet();
 
   /** By hub or lane for which something waits, when that must leave. */
   private final Int2LongSortedMap dueMs = new Int2LongRBTreeMap();
@@ -57,8 +68,20 @@ final class Turns {
     nextMs = Math.min(nextMs, dueMs.mergeLong(hub, Math.min(timeMs, turnByMs), Math::min));
   }
 
-  void sendInTurn(int node) {
-    nodesDue[(self + node + (self < node ? 1 : 0)) % 2].set(node);
+  void sendInTurn(int node, int rows) {
+    dueWith(node).set(node);
+    full.set(node, unsentRows.addTo(node, rows) + rows >= FULL_ROWS);
+  }
+
+  /** Notes that a packet has taken all that waited for a peer. */
+  void noteSent(int peer) {
+    dueWith(peer).clear(peer);
+    full.clear(peer);
+    unsentRows.remove(peer);
+  }
+
+  private BitSet dueWith(int node) {
+    return nodesDue[(self + node + (self < node ? 1 : 0)) % 2];
   }
 
   /** The first epoch that the node has yet to deal with. */
@@ -86,6 +109,8 @@ final class Turns {
    * each other node whose frames are to leave now.
    */
   void reach(long epoch, long nowMs, IntConsumer nodes) {
+    full.stream().forEach(nodes);
+    full.clear();
     boolean isExtraTurn = isHasty && epoch > reached;
     for (long next = isExtraTurn ? epoch - 1 : Math.max(reached + 1, epoch - 1);
         next <= epoch;

@@ -34,7 +34,8 @@ public enum Disks {
 
   /**
    * The same, where every save and commit waits for a replica in another site, and large batches
-   * take longer. The figures were fitted to a run at full size: see journal/what-a-wait-is-worth.md.
+   * take longer. The figures were fitted to a run at full size: see
+   * journal/what-a-wait-is-worth.md.
    */
   SITES {
     private static final int ROUND_TRIP_MS = 45;

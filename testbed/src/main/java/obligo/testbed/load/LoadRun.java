@@ -93,7 +93,8 @@ final class LoadRun {
             new VirtualCluster.Plan(load.rules(), layout, settings.tuning(), load.seed(), parallel),
             time,
             meter,
-            load.subscriber(() -> time.nowMs() + disks.commitMs() + Sites.SUBSCRIBER_MS - START_MS));
+            load.subscriber(
+                () -> time.nowMs() + disks.commitMs() + Sites.SUBSCRIBER_MS - START_MS));
     this.disks = disks;
     this.lastSavedMs = new long[layout.nodes()];
     this.saveTimes = new SplittableRandom(load.seed());

@@ -57,6 +57,16 @@ class DelayAndTrafficTest {
     assertOnTimeWithATenthOfTheMessages();
   }
 
+  /** To save, to cross one link, to commit twice and to be served takes up to 100 ms. */
+  @Test
+  void theTypicalVerdictOfBusyNodesWaitsForNoCompany() throws IOException {
+    writeMeridian(NODES, 5_000, 6);
+
+    JsonNode results = assertOnTimeWithATenthOfTheMessages();
+
+    assertThat(results.get("delay_ms").get("p50").asLong()).isLessThan(110);
+  }
+
   @Test
   void quietNodesThatAllAskEachOtherGoThroughTheirHubs() throws IOException {
     writeMesh(16, 7);
@@ -87,12 +97,13 @@ class DelayAndTrafficTest {
         .isLessThan(2 * recovery.get("usual_bytes_an_event").asDouble());
   }
 
-  private void assertOnTimeWithATenthOfTheMessages() throws IOException {
+  private JsonNode assertOnTimeWithATenthOfTheMessages() throws IOException {
     JsonNode results = study(Capacity.UNLIMITED, Optional.empty());
 
     assertThat(results.get("wrong").asLong()).isZero();
     assertThat(results.get("late").asLong()).isZero();
     assertThat(results.get("message_share").asDouble()).isLessThan(0.1);
+    return results;
   }
 
   private void writeMeridian(int nodes, int rateANode, int seconds) throws IOException {
