@@ -16,7 +16,7 @@ import obligo.storage.raft.Peers;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A follower is so starved that its leader keeps changing how hard it packs. */
+/** A follower is so starved that its leader keeps stopping and resuming its packing. */
 class ShortOfTimeTest {
   private static final int EVENTS = 50_000;
 
@@ -28,7 +28,7 @@ class ShortOfTimeTest {
     try (var cluster = Journals.cluster(root, 3)) {
       cluster.slowdowns.put(2, 25);
       cluster.startAll();
-      // Modelled, both copies take under 2 bytes an event, and deflated under 6.
+      // Packed, both copies take under 2 bytes an event.
       await("an epoch goes unpacked", () -> bytesOfAnEpoch(cluster) > 12L * EVENTS);
 
       var calls = new AtomicLong();

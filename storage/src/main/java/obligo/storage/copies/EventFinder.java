@@ -89,12 +89,6 @@ final class EventFinder {
     }
   }
 
-  /** It will not see the next entry, so it finds nothing more until a command begins. */
-  void giveUpCommand() {
-    outline = null;
-    carried = NOTHING;
-  }
-
   /** Finds the entry's next event, if it has one. */
   @Nullable Known next() {
     int from = in.position();

@@ -17,18 +17,6 @@ public final class Packer {
   /** How far an entry may grow. Beyond that, a full request might be too long to be sent. */
   private static final int MOST_ADDED_BYTES = 24;
 
-  /** How hard to pack an entry. A follower need not be told, so it may differ for each. */
-  public enum Effort {
-    /** Its events are modelled, and the rest is deflated. */
-    MODEL,
-
-    /** All of it is deflated. The stream keeps what it has learnt from earlier events. */
-    DEFLATE,
-
-    /** It goes as it is. */
-    NONE
-  }
-
   enum Form {
     /** It needs all the entries since the last that began a stream. */
     CONTINUES,
@@ -60,13 +48,6 @@ public final class Packer {
   }
 
   public byte[] pack(byte[] entry) {
-    return pack(entry, Effort.MODEL);
-  }
-
-  public byte[] pack(byte[] entry, Effort effort) {
-    if (effort == Effort.NONE) {
-      return plain(entry);
-    }
     Form form = Form.CONTINUES;
     if (model == null) {
       form = Form.BEGINS;
@@ -75,17 +56,15 @@ public final class Packer {
       sum.reset();
     }
     var coder = new Coder(entry.length);
-    if (effort == Effort.DEFLATE && finder != null) {
-      finder.giveUpCommand();
-    }
-    model.write(entry, effort == Effort.MODEL ? finder : null, coder);
+    model.write(entry, finder, coder);
     ByteWriter out = head(form, entry);
     coder.finish(out);
     boolean hasGrown = out.size() > entry.length + entry.length / 8 + MOST_ADDED_BYTES;
     return hasGrown ? plain(entry) : out.toByteArray();
   }
 
-  private byte[] plain(byte[] entry) {
+  /** Takes the place of {@link #pack}, and next to no time. */
+  public byte[] plain(byte[] entry) {
     beginAfresh();
     sum.reset();
     ByteWriter out = head(Form.PLAIN, entry);

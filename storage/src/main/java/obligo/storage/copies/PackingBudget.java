@@ -3,26 +3,26 @@ package obligo.storage.copies;
 import java.time.Duration;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
-import obligo.storage.copies.Packer.Effort;
 
 /**
- * Keeps a stream's packing to a fifth of the time that passes, since every acknowledgement waits
+ * Keeps a stream's packing to a tenth of the time that passes, since every acknowledgement waits
  * for it. The time includes waits for a core. While a narrow link holds the stream up, time passes
  * and none is spent, so the entries stay small. The numbers are in journal/packed-copies.md.
  */
 final class PackingBudget {
-  private static final int PASSED_FOR_EACH_SPENT = 5;
+  private static final int PASSED_FOR_EACH_SPENT = 10;
 
-  /** With each such step of debt, the next effort down is taken. */
-  private static final long STEP_NANOS = Duration.ofMillis(50).toNanos();
-
-  /** A pause of the process in the midst of an entry is soon forgotten. */
-  private static final long MOST_DEBT_NANOS = 4 * STEP_NANOS;
+  /**
+   * At this debt packing stops until all is repaid. To pack single entries now and then would gain
+   * little, since their events' parents would be missing.
+   */
+  private static final long MOST_DEBT_NANOS = Duration.ofMillis(150).toNanos();
 
   private final LongSupplier nanoTime;
   private final IntSupplier followersSlowdown;
   private long debtNanos;
   private long countedNanos;
+  private boolean isRepaying;
 
   /**
    * @param followersSlowdown how many times slower than the leader its slowest follower is, and at
@@ -34,17 +34,16 @@ final class PackingBudget {
     countedNanos = nanoTime.getAsLong();
   }
 
-  /** The effort for the entry that is about to be packed. */
-  Effort begin() {
+  /** Whether there is time to pack an entry. If so, {@link #end} must follow that. */
+  boolean tryBegin() {
     count(0);
-    return debtNanos < STEP_NANOS
-        ? Effort.MODEL
-        : debtNanos < 2 * STEP_NANOS ? Effort.DEFLATE : Effort.NONE;
+    isRepaying = isRepaying && debtNanos > 0;
+    return !isRepaying;
   }
 
-  /** That entry has been packed. */
   void end() {
     count(followersSlowdown.getAsInt());
+    isRepaying = debtNanos == MOST_DEBT_NANOS;
   }
 
   private void count(int price) {

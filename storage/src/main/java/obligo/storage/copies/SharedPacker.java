@@ -21,7 +21,7 @@ public final class SharedPacker {
   @SuppressWarnings("ArrayRecordComponent") // These are never compared.
   private record Kept(byte[] packed, Feed sentTo) {}
 
-  /** A packer that works as hard as its own budget allows. */
+  /** A packer that sends entries as they are while it has no time. */
   private final class Stream {
     private final Packer packer = new Packer(layout);
     private final PackingBudget budget = new PackingBudget(nanoTime, followersSlowdown);
@@ -31,7 +31,10 @@ public final class SharedPacker {
     }
 
     byte[] pack(byte[] entry) {
-      byte[] packed = packer.pack(entry, budget.begin());
+      if (!budget.tryBegin()) {
+        return packer.plain(entry);
+      }
+      byte[] packed = packer.pack(entry);
       budget.end();
       return packed;
     }

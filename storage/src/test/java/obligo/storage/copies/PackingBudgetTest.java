@@ -2,9 +2,6 @@ package obligo.storage.copies;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.List;
-import obligo.storage.copies.Packer.Effort;
 import org.junit.jupiter.api.Test;
 
 class PackingBudgetTest {
@@ -15,51 +12,55 @@ class PackingBudgetTest {
       new PackingBudget(() -> nowMs * 1_000_000, () -> followersSlowdown);
 
   @Test
-  void aLeaderThatHasTimeModelsEveryEntry() {
-    assertThat(pack(100, 18, 80)).containsOnly(Effort.MODEL);
+  void aLeaderThatHasTimePacksEveryEntry() {
+    assertThat(pack(1000, 9, 90)).doesNotContain("-");
   }
 
   @Test
-  void oneThatIsShortOfTimeDeflatesSome() {
-    assertThat(pack(100, 30, 70)).containsOnly(Effort.MODEL, Effort.DEFLATE);
+  void oneThatIsShortOfTimePacksInLongStretches() {
+    assertThat(pack(100, 25, 80)).matches("(p{10,}-{10,})+p*-*");
   }
 
   @Test
-  void evenABacklogIsPackedForAFifthOfTheTime() {
-    assertThat(pack(1000, 60, 10)).contains(Effort.NONE);
-    assertThat((double) packingMs / nowMs).isBetween(0.19, 0.22);
+  void evenABacklogIsPackedForOnlyATenthOfTheTime() {
+    var _ = pack(10_000, 20, 10);
+
+    assertThat((double) packingMs / nowMs).isBetween(0.09, 0.12);
   }
 
   @Test
-  void aBacklogBehindANarrowLinkIsModelled() {
-    assertThat(pack(100, 60, 400)).containsOnly(Effort.MODEL);
+  void aBacklogBehindANarrowLinkIsPacked() {
+    assertThat(pack(100, 40, 400)).doesNotContain("-");
   }
 
   @Test
   void aStarvedFollowerIsSparedByALeaderThatHasTime() {
     followersSlowdown = 10;
 
-    assertThat(pack(100, 10, 90).subList(10, 100)).doesNotContain(Effort.MODEL);
+    assertThat(pack(1000, 5, 95).replace("-", "")).hasSizeBetween(150, 250);
   }
 
   @Test
-  void aLongPauseInTheMidstOfAnEntryIsForgottenWithinASecond() {
+  void aLongPauseInTheMidstOfAnEntryIsForgottenWithinTwoSeconds() {
     var _ = pack(1, 60_000, 0);
 
-    assertThat(pack(20, 2, 100).subList(10, 20)).containsOnly(Effort.MODEL);
+    assertThat(pack(40, 2, 100).substring(20)).doesNotContain("-");
   }
 
-  /** To deflate takes half as long as to model. */
-  private List<Effort> pack(int entries, long modelMs, long betweenMs) {
-    List<Effort> efforts = new ArrayList<>();
+  /** Gives a "p" for each entry that is packed, and a "-" for each that is not. */
+  private String pack(int entries, long packMs, long betweenMs) {
+    var marks = new StringBuilder();
     for (int i = 0; i < entries; i++) {
-      efforts.add(budget.begin());
-      long ms = modelMs * (Effort.NONE.ordinal() - efforts.getLast().ordinal()) / 2;
-      packingMs += ms;
-      nowMs += ms;
-      budget.end();
+      if (budget.tryBegin()) {
+        packingMs += packMs;
+        nowMs += packMs;
+        budget.end();
+        marks.append('p');
+      } else {
+        marks.append('-');
+      }
       nowMs += betweenMs;
     }
-    return efforts;
+    return marks.toString();
   }
 }

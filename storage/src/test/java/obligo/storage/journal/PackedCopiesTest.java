@@ -9,8 +9,8 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import obligo.formats.BatchBytes;
 import obligo.formats.ByteReader;
@@ -27,12 +27,9 @@ import obligo.model.FieldType;
 import obligo.model.Schema;
 import obligo.storage.SourceJournal;
 import obligo.storage.copies.Packer;
-import obligo.storage.copies.Packer.Effort;
 import obligo.storage.copies.Unpacker;
 import obligo.storage.disk.Pieces;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 class PackedCopiesTest {
   private static final Schema SCHEMA = new Schema(List.of(type(0, "sent"), type(1, "delivered")));
@@ -41,7 +38,7 @@ class PackedCopiesTest {
   private final Mutations mutations = new Mutations();
   private final Packer packer = new Packer(CommandOutline.layout(SCHEMA));
   private final Unpacker unpacker = new Unpacker();
-  private Supplier<Effort> efforts = () -> Effort.MODEL;
+  private BooleanSupplier hasTime = () -> true;
   private long index;
 
   @Test
@@ -117,28 +114,27 @@ class PackedCopiesTest {
   }
 
   @Test
-  void theEffortMayChangeAtAnyEntryEvenWithinACommand() {
+  void packingMayStopAndResumeAtAnyEntryEvenWithinACommand() {
     Random random = mutations.random();
-    efforts = () -> mutations.oneOf(List.of(Effort.values()));
+    hasTime = () -> random.nextInt(3) > 0;
     for (int epoch = 0; epoch < 200; epoch++) {
       int count = random.nextInt(epoch % 10 == 0 ? 30_000 : 60);
       long _ = copy(batch(epoch, count, i -> i % 50 == 0 ? odd(random) : parcel(i)));
     }
 
-    efforts = () -> Effort.MODEL;
+    hasTime = () -> true;
     long _ = copy(batch(0, 1000, PackedCopiesTest::parcel));
     assertThat(copy(batch(1, 1000, PackedCopiesTest::parcel)) / 1000.0).isLessThan(14.0);
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"DEFLATE", "NONE"})
-  void damageAtAChangeOfEffortIsNeverTakenForAnEntry(Effort lesser) {
+  @Test
+  void aDamagedPlainEntryIsRefusedAndHarmsNoLaterOne() {
     List<byte[]> entries =
         IntStream.range(0, 3)
             .mapToObj(i -> entryOf(batch(i, 20, PackedCopiesTest::parcel)))
             .toList();
     byte[] before = packer.pack(entries.get(0));
-    byte[] good = packer.pack(entries.get(1), lesser);
+    byte[] good = packer.plain(entries.get(1));
     byte[] after = packer.pack(entries.get(2));
 
     mutations.check(
@@ -149,10 +145,7 @@ class PackedCopiesTest {
           try {
             assertThat(unpacker.unpack(1, damaged)).isEqualTo(entries.get(1));
           } catch (BadInput _) {
-            if (!Packer.standsAlone(after)) {
-              assertThatThrownBy(() -> unpacker.unpack(2, after)).isInstanceOf(BadInput.class);
-              return;
-            }
+            // The leader sends it again.
           }
           assertThat(unpacker.unpack(2, after)).isEqualTo(entries.get(2));
         });
@@ -203,8 +196,9 @@ class PackedCopiesTest {
   private long copy(byte[] command) {
     long bytes = 0;
     for (var piece : Pieces.cut(command)) {
-      byte[] packed = packer.pack(piece.toByteArray(), efforts.get());
-      assertThat(unpacker.unpack(index++, packed)).isEqualTo(piece.toByteArray());
+      byte[] entry = piece.toByteArray();
+      byte[] packed = hasTime.getAsBoolean() ? packer.pack(entry) : packer.plain(entry);
+      assertThat(unpacker.unpack(index++, packed)).isEqualTo(entry);
       bytes += packed.length;
     }
     return bytes;
