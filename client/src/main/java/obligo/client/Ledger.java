@@ -42,6 +42,7 @@ public final class Ledger implements AutoCloseable {
   private static final String BATCHES_PATH = "/v1/batches";
   private static final long REQUEST_BYTES = 1 << 20;
   private static final long LEAST_REQUEST_BYTES = 16 << 10;
+  private static final int SAVES_AFTER_A_FAILED_PIPELINE = 10;
   private static final Duration SILENCE_BEFORE_PROBING = Duration.ofMillis(200);
 
   /** After so long with no answer, a request is made anew if it can be made smaller or simpler. */
@@ -157,8 +158,8 @@ public final class Ledger implements AutoCloseable {
   /** It shrinks while requests get no answer, as on a link too slow for them, and grows back. */
   private long requestBytes = REQUEST_BYTES;
 
-  /** Whether a request that was pipelined has failed, since the backlog was last empty. */
-  private boolean hasPipelineFailed;
+  /** How many more requests must be saved one at a time, since a pipelined one has failed. */
+  private int savesUntilPipelining;
 
   /** Where an epoch is cut off, since it is full or the node has lost its beginning. */
   private record Cut(Position at, Refused why) {
@@ -419,7 +420,7 @@ public final class Ledger implements AutoCloseable {
         synchronized (this) {
           if (backlog.isEmpty()) {
             mostInARequest = Integer.MAX_VALUE;
-            hasPipelineFailed = false;
+            savesUntilPipelining = 0;
           }
           await(() -> !backlog.isEmpty(), Seeker.FOREVER);
           entries = backlog.oldest(sendSingly > 0 ? 0 : requestBytes);
@@ -508,7 +509,8 @@ public final class Ledger implements AutoCloseable {
     if (tookNanos < WAIT_FOR_A_REQUEST.toNanos()) {
       requestBytes = Math.min(REQUEST_BYTES, 2 * requestBytes);
     }
-    boolean wasQuick = tookNanos < Pipeline.PATIENCE.toNanos() / 4;
+    savesUntilPipelining = Math.max(0, savesUntilPipelining - 1);
+    boolean wasQuick = tookNanos < Pipeline.PATIENCE.toNanos() / 2;
     if (wasQuick && mayPipelineAfter(answer)) {
       pipeline();
     }
@@ -517,7 +519,7 @@ public final class Ledger implements AutoCloseable {
   /** What the node has already may be refused, and then nothing after it must be saved. */
   private synchronized boolean mayPipelineAfter(String answer) {
     return hasALongBacklog()
-        && !hasPipelineFailed
+        && savesUntilPipelining == 0
         && cut == null
         && sendSingly == 0
         && requestBytes == REQUEST_BYTES
@@ -526,12 +528,12 @@ public final class Ledger implements AutoCloseable {
   }
 
   private synchronized boolean hasALongBacklog() {
-    return failure == null && backlog.waitingBytes() > 2 * REQUEST_BYTES;
+    return failure == null && backlog.waitingBytes() > REQUEST_BYTES;
   }
 
   private void pipeline() {
     try (var pipeline = new Pipeline(endpoints, URI.create(seeker.current() + BATCHES_PATH))) {
-      while (!hasPipelineFailed) {
+      while (savesUntilPipelining == 0) {
         List<Entry> next = nextFor(pipeline);
         if (!next.isEmpty()) {
           pipeline.send(next, requestFor(next));
@@ -539,7 +541,7 @@ public final class Ledger implements AutoCloseable {
           return;
         } else {
           List<Entry> saved = pipeline.awaitOldest();
-          hasPipelineFailed = saved.isEmpty();
+          savesUntilPipelining = saved.isEmpty() ? SAVES_AFTER_A_FAILED_PIPELINE : 0;
           acknowledge(saved);
         }
       }

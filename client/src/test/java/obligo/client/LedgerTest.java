@@ -94,6 +94,37 @@ class LedgerTest {
   }
 
   @Test
+  void oneFailureDoesNotEndThePipeliningOfALongBacklog() {
+    var queued = new CountDownLatch(1);
+    var pipelined = new AtomicInteger();
+    leader.behave(
+        exchange -> {
+          if (exchange.getRequestHeaders().containsKey(BatchRequest.PIPELINED)) {
+            if (pipelined.incrementAndGet() <= 3) {
+              exchange.sendResponseHeaders(503, -1);
+              exchange.close();
+              return;
+            }
+          } else if (exchange.getRequestMethod().equals("POST")) {
+            StubProcess.await(queued);
+          }
+          journal.handle(exchange);
+        });
+    List<Event> large =
+        LongStream.range(0, 10_000).mapToObj(it -> paid(it * 0x9E3779B97F4A7C15L)).toList();
+    List<Batch> backlog = LongStream.range(0, 200).mapToObj(it -> Batch.sealed(it, large)).toList();
+    try (Ledger ledger = open(Options.DEFAULT)) {
+      for (Batch batch : backlog) {
+        var _ = ledger.send(batch);
+      }
+      queued.countDown();
+    }
+
+    assertThat(pipelined).hasValueGreaterThan(3);
+    assertThat(journal.saved()).isEqualTo(backlog);
+  }
+
+  @Test
   void endingWhatHasEndedIsConfirmedOnlyOnceThatIsSaved() {
     try (Ledger ledger = open(Options.DEFAULT)) {
       CountDownLatch release = holdBatches(new CountDownLatch(1));
