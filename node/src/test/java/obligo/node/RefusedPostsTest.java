@@ -124,6 +124,28 @@ class RefusedPostsTest {
     }
   }
 
+  @Test
+  void noneIsRefusedForGoodWhileTheDoubtCouldDieWithOneProcess(@TempDir Path folder)
+      throws IOException {
+    try (var cluster = LocalServers.withSources(folder, SOURCE).startAll()) {
+      Await.until(
+          "it serves",
+          () -> post(cluster, "b", "", record("reply", 0, System.currentTimeMillis())) == 200);
+      String good = record("reply", 1, System.currentTimeMillis() + 30_000);
+      String bad = good + "{}";
+      String tooLarge = good + " ".repeat(17 << 20);
+      List<String> followers = cluster.deployment().seats(1).subList(1, 3);
+
+      cluster.stopAtOnce(followers);
+      assertThat(post(cluster, "b", "", bad)).as("at the leader").isEqualTo(503);
+      assertThat(post(cluster, "b", "", tooLarge)).as("at another process").isEqualTo(503);
+
+      followers.forEach(cluster::start);
+      Await.until("the bad one is refused", () -> post(cluster, "b", "", bad) == 400);
+      Await.until("the large one is refused", () -> post(cluster, "b", "", tooLarge) == 413);
+    }
+  }
+
   private static String record(String type, int id, long timeMs) {
     return "{\"type\": \"%s\", \"id\": %d, \"ts\": %d}\n".formatted(type, id, timeMs);
   }

@@ -134,6 +134,12 @@ public final class NodeSource implements AutoCloseable {
     inTerm(leading -> leading.refused(writer, why, post), () -> {});
   }
 
+  /** The same for a post that may never return. Returns false if a successor might not know. */
+  public boolean refusedForGood(String writer, String why, RefusedPost post) {
+    return !(await((leading, answer) -> leading.refused(writer, why, post, answer))
+        instanceof NotSaved(Outcome.Unavailable _));
+  }
+
   /** Some process has refused these posts. It answers once what is known of them is saved. */
   public Answer refusedEarlier(String why, List<RefusedPost> posts) {
     return await((leading, answer) -> leading.refusedEarlier(why, posts, answer));

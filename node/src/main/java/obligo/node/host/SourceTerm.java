@@ -313,6 +313,25 @@ final class SourceTerm {
     }
   }
 
+  /** The same, with an answer once all that a successor needs of the post is saved. */
+  void refused(String writer, String why, RefusedPost post, CompletableFuture<Answer> answer) {
+    if (isClosing) {
+      answer.complete(closed());
+    } else {
+      long nowMs = readClock();
+      source.refused(writer, why, post, nowMs);
+      answerOnceDoubtsAreSaved(nowMs, answer);
+    }
+  }
+
+  private void answerOnceDoubtsAreSaved(long nowMs, CompletableFuture<Answer> answer) {
+    // A seal that is under way has made it pass over old records, and may yet fail.
+    if (unsavedSeal != null || source.hasUnsavedDoubts()) {
+      savePost(source.notePosition(nowMs));
+    }
+    answerOnceSaved(new NodeSource.Saved(RecordCounts.NONE), answer);
+  }
+
   void postsMayHangAt(String process) {
     source.noteSilentProcess(process, readClock());
   }
@@ -324,11 +343,7 @@ final class SourceTerm {
     } else {
       long nowMs = readClock();
       source.refusedEarlier(why, posts, nowMs);
-      // A seal that is under way has made it pass over old records, and may yet fail.
-      if (unsavedSeal != null || source.hasUnsavedDoubts()) {
-        savePost(source.notePosition(nowMs));
-      }
-      answerOnceSaved(new NodeSource.Saved(RecordCounts.NONE), answer);
+      answerOnceDoubtsAreSaved(nowMs, answer);
     }
   }
 
@@ -500,8 +515,11 @@ final class SourceTerm {
     } catch (NoRoomForRecords refusal) {
       saveAnyDoubts(nowMs);
       String why = String.valueOf(refusal.getMessage());
-      boolean isFinal = refusal.kind() == NoRoomForRecords.Kind.EPOCH;
-      answer.complete(new NotSaved(isFinal ? new Outcome.TooLarge(why) : new Outcome.Busy(why)));
+      if (refusal.kind() == NoRoomForRecords.Kind.EPOCH) {
+        answerOnceSaved(new NotSaved(new Outcome.TooLarge(why)), answer);
+      } else {
+        answer.complete(new NotSaved(new Outcome.Busy(why)));
+      }
       return;
     }
     savePost(placed);

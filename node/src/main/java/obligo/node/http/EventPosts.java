@@ -110,7 +110,7 @@ final class EventPosts {
     };
   }
 
-  private CompletableFuture<?> tellOfRefusal(Request request, int node, Exception refusal) {
+  private CompletableFuture<Boolean> tellOfRefusal(Request request, int node, Exception refusal) {
     return notices.tell(node, reasonOf(refusal), salvage(request, node, refusal), request.token());
   }
 
@@ -133,9 +133,11 @@ final class EventPosts {
     try {
       var _ = request.body(Ingest.MAX_BODY_BYTES, TOO_LARGE);
     } catch (Problem noRoom) {
-      if (!request.rawBody().hasFailed()) {
-        // Its writer's next post must not overtake the news.
-        tellOfRefusal(request, node, noRoom).join();
+      // Its writer's next post must not overtake the news.
+      if (!request.rawBody().hasFailed()
+          && !tellOfRefusal(request, node, noRoom).join()
+          && needsASavedDoubt(node, noRoom)) {
+        throw notYet(noRoom);
       }
       throw noRoom;
     }
@@ -145,6 +147,19 @@ final class EventPosts {
       throw Problem.unavailable("this process has stood still, so the post may be an old one");
     }
     leaders.forward(request, node, redirect);
+  }
+
+  /**
+   * A writer may drop a post that is refused for good, and the news could die with this process.
+   */
+  private boolean needsASavedDoubt(int node, Exception refusal) {
+    int status = statusOf(refusal);
+    return (status == 400 || status == 413) && goesByTimes(node);
+  }
+
+  private static Problem notYet(Exception refusal) {
+    return Problem.unavailable(
+        "the node has yet to save that this post is refused: " + reasonOf(refusal));
   }
 
   private static String reasonOf(Exception refusal) {
@@ -253,10 +268,13 @@ final class EventPosts {
       } catch (IOException | RuntimeException refusal) {
         // A post that was cut short may be an old attempt, and gets a notice.
         boolean isCutShort = request.rawBody().hasFailed();
-        source.refused(
-            sender,
-            reasonOf(refusal),
-            isCutShort ? RefusedPost.unread() : salvage(request, node, refusal));
+        RefusedPost known = isCutShort ? RefusedPost.unread() : salvage(request, node, refusal);
+        if (isCutShort || !needsASavedDoubt(node, refusal)) {
+          source.refused(sender, reasonOf(refusal), known);
+        } else if (!source.refusedForGood(sender, reasonOf(refusal), known)) {
+          requireInForce(source, settings);
+          throw notYet(refusal);
+        }
         if (refusal instanceof Problem problem && problem.status() == 503) {
           // A journal that takes nothing is the deeper cause, which the writer should hear.
           throw journal.whyRefusing().map(Problem::unavailable).orElse(problem);

@@ -62,8 +62,8 @@ final class RefusalNotices {
     return host.refusals().hear(String.valueOf(request.parameters().get(REFUSED)), body, source);
   }
 
-  /** This never blocks. The result says when it has first tried. */
-  CompletableFuture<?> tell(int node, String why, RefusedPost post, String token) {
+  /** This never blocks. The result says whether a leader has saved the news at the first try. */
+  CompletableFuture<Boolean> tell(int node, String why, RefusedPost post, String token) {
     return tell(new Sender(node, token, true), why, post);
   }
 
@@ -73,7 +73,8 @@ final class RefusalNotices {
     var _ = tell(new Sender(node, token, false), why, post);
   }
 
-  private synchronized CompletableFuture<?> tell(Sender sender, String why, RefusedPost post) {
+  private synchronized CompletableFuture<Boolean> tell(
+      Sender sender, String why, RefusedPost post) {
     var tried = new CompletableFuture<Boolean>();
     boolean isFirst = !untold.containsKey(sender);
     if (!isFirst || sender.isChecked || untold.size() < MOST_WITH_UNCHECKED_TOKENS) {

@@ -234,6 +234,14 @@ final class SimulatedCluster {
         : json.salvage(request.body.getBytes(UTF_8), nowMs);
   }
 
+  /** The leader refuses a bad post, and answers once a successor would know. */
+  CompletableFuture<NodeSource.Answer> refuseForGood(Request request) {
+    var answer = new CompletableFuture<NodeSource.Answer>();
+    RefusedPost post = salvage(request, START_MS + time.nowMs());
+    Objects.requireNonNull(leader).term.refused(request.writer, "it is bad", post, answer);
+    return answer;
+  }
+
   /** The reply is empty if the post is not known to be saved. */
   void feed(TopicPost post, Consumer<Optional<TopicPosition>> reply) {
     if (leader == null || !leader.process.runs()) {

@@ -138,6 +138,25 @@ class SourceTermTest {
         .matches(it -> it.end() == Batch.End.GAP || !it.events().isEmpty());
   }
 
+  @Test
+  void aPostIsRefusedForGoodOnlyOnceItsDoubtWouldOutlastTheLeader() {
+    var cluster = new SimulatedCluster(time, TIMED + ", 'writers': ['w']");
+    idleFor(cluster, 20);
+    long epoch = cluster.epochAt(time.nowMs());
+    String bad = SimulatedWriter.line("sale", 1, time.nowMs()).replace(": 1,", ": true,");
+    cluster.journal.stallFor(300);
+
+    var answer = cluster.refuseForGood(new Request("w", bad, 0, 0, false, ""));
+    time.runFor(200);
+    assertThat(answer).isNotDone();
+    time.runFor(200);
+    assertThat(answer.getNow(null)).isInstanceOf(NodeSource.Saved.class);
+    cluster.killAll(100);
+    idleFor(cluster, 40);
+    assertThat(cluster.journal.batches)
+        .anyMatch(it -> it.end() == Batch.End.GAP && it.epoch() == epoch);
+  }
+
   private void idleFor(SimulatedCluster cluster, int seconds) {
     for (int i = 0; i < seconds; i++) {
       time.runFor(1_000);
