@@ -7,10 +7,10 @@ A model read the manual at 67d68aa7, and listed 28 places where it admits a wron
 | | what was admitted | outcome | why, or where |
 | --- | --- | --- | --- |
 | 1 | A line that is later than the lateness gives a false verdict, and only a ticket | No design. The alert is mended | [The proof](bugs/late-event.md#why-no-design-can-do-better). `lateness` has no default. `ObligoEventsLate` now pages, as the false break does |
-| 2 | A dropped post is sealed over | Mended for a steady writer, unless it seems to have stood still. No design for a writer with no rhythm. **Open** for a refusal that died with its process | [K2](bugs/k2-a-short-hole-was-sealed-as-empty.md), and its regressions [default-1](bugs/default-1-a-polling-shipper-earned-an-excuse.md) and [default-3](bugs/default-3-a-tick-after-delayed-records-left-a-gap.md). A writer with no rhythm leaves the bytes of a healthy run |
+| 2 | A dropped post is sealed over | Mended for a steady writer, unless it seems to have stood still. No design for a writer with no rhythm. Mended for [a refusal that died with its process](bugs/a-refusal-died-with-its-process.md) | [K2](bugs/k2-a-short-hole-was-sealed-as-empty.md), and its regressions [default-1](bugs/default-1-a-polling-shipper-earned-an-excuse.md) and [default-3](bugs/default-3-a-tick-after-delayed-records-left-a-gap.md). A writer with no rhythm leaves the bytes of a healthy run |
 | 3 | Kafka with no `ticks` learns to excuse pauses | Mended | [K7](bugs/k7-a-habit-excused-dropped-records.md). Checked by reading: `PartitionHoles` learns no long pause. A topic of long bursts has gaps until it says `"ticks": false` |
 | 4 | The default `max_outage` suits only Kafka's Java client | Mended with ticks, which the guide uses. Without, left as it is for an outage that the connector saw, and no design for any other | K7. With no ticks, a producer that drops records in a short outage leaves the bytes of an idle one |
-| 5 | With no `id`, a post that is sent again is saved twice | Partly mended by arrival. **Open** for a source with times | [Below](#posts-with-no-id). A key that was implied by the bytes [dropped acknowledged posts](bugs/default-2-twin-posts-were-dropped-as-repeats.md), and is gone. The example by arrival now has an `id` |
+| 5 | With no `id`, a post that is sent again is saved twice | Mended where the node sees a fault, by arrival and [with times](bugs/a-post-that-lost-its-answer-counted-twice.md). No design where it sees none | [Below](#posts-with-no-id). A key that was implied by the bytes [dropped acknowledged posts](bugs/default-2-twin-posts-were-dropped-as-repeats.md), and is gone. The example by arrival now has an `id` |
 | 6 | By arrival, a post is held up unseen | No design | [The proof](bugs/arrival-paused-relay.md#why-no-design-can-do-better). It equals an event that happened later. `time` has no default |
 | 7 | The recipe's `forget_after` of 3 s | Mended | It is an hour, with the default `retry`, and the recipe's writer ends with `last=true`. `"any"` keeps [its assumption](bugs/blind-spots.md) |
 | 8 | `backtest` takes a short file for complete | Mended | W325, checked by `TraceTest`. [States were left](bugs/backtest-knew-states-before-a-writer-began.md), and are mended too |
@@ -45,10 +45,10 @@ Two equal events and one post that is sent twice can be the same bytes at the sa
 | Take equal bytes for a repeat, always or just after a fault, and leave a gap | Not built. A true twin would be acknowledged, and its instance never judged |
 | Save it again, and leave a gap | Not built. Events in a gap still count, so `count <= 1` would be `broken` |
 | Take equal bytes from one writer for a repeat if they hold several times | Built, and taken out again. "Time does not pass twice" was a wrong guess: workers share a name or an address, and coarse times |
-| With times, save equal bytes again with the mark "may be a repeat" | Not built, for lack of time. It would make a count `undecided` in both runs. Only late events carry that mark today |
+| With times, save equal bytes again with the mark "may be a repeat" | [Built](bugs/a-post-that-lost-its-answer-counted-twice.md) for equal events around a fault. A count is then `undecided` in both runs |
 | By arrival, mark what comes in an outage as a possible repeat | Kept. Such events were late already, and the mark existed. A count or sum that depends on one is `undecided` |
 
-What is left is any such post at a source with times, and by arrival an answer that is lost with no outage. A repeated trigger also starts a second instance.
+What is left is an answer that is lost with no fault that the node sees. A repeated trigger also starts a second instance.
 
 **Tests.** `EventPostsTest.withNoIdOrKeyTwinPostsAreBothSaved` and `CoverageTest.byArrivalAPostWithNoKeyMayBeARepeatInAnOutage`.
 
@@ -56,7 +56,7 @@ What is left is any such post at a source with times, and by arrival an answer t
 
 A model that wrote none of this checked the table at 6b0685cc, in one short pass. It read the arguments and their proofs, and ran only its own finds on the real programs. Three of those, default-1 to default-3, were regressions of these fixes. Nobody else has checked their cures.
 
-The arguments of rows 1, 6, 12, 20, 25 and 28 hold. That of row 9 holds if a full power cut may leave no gap, which for writers that are not exact is a choice of cost. These rows said *no design* and claimed too much, so their outcomes above are corrected. None of the designs below is built.
+The arguments of rows 1, 6, 12, 20, 25 and 28 hold. That of row 9 holds if a full power cut may leave no gap, which for writers that are not exact is a choice of cost. These rows said *no design* and claimed too much, so their outcomes above are corrected. Of the designs below, those of rows 2 and 5 have since been built.
 
 | row | what the check found |
 | --- | --- |

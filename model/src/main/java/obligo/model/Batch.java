@@ -31,10 +31,20 @@ public record Batch(
   /**
    * By how many epochs an event may have happened before the one that it is saved in.
    *
-   * @param mayRepeat whether a journal that is lost may have had it too, and told other nodes of it
+   * @param mayRepeat whether other nodes may have been told of it before: by a journal that is
+   *     lost, or from an earlier attempt of its post
    */
   public record Delay(long least, long most, boolean mayRepeat) {
     public static final Delay UNKNOWN = new Delay(0, Epochs.MAX);
+
+    /** Of an event of this very epoch. See {@link Marks#onlyPrecedesATwin}. */
+    public static final Delay NONE = new Delay(0, 0);
+
+    /**
+     * Of an event that may repeat one of its own epoch. Monitors doubt only what may have crossed
+     * the start of an epoch, so it is said to have done that.
+     */
+    public static final Delay OF_A_TWIN = new Delay(0, 1, true);
 
     public Delay(long least, long most) {
       this(least, most, false);
@@ -44,7 +54,7 @@ public record Batch(
   /**
    * What a source knows of the times of an epoch's records.
    *
-   * @param delays one for each of its first events, which are late
+   * @param delays one for each of its first events, up to the last that is late or may be a repeat
    * @param firstTurn the index of the first event that counts for states. Earlier ones came before
    *     its restatement
    * @param keepsStates whether it lacks no change of a state, though it is a gap
@@ -56,6 +66,12 @@ public record Batch(
 
     public Marks(List<Delay> delays, int firstTurn, boolean keepsStates) {
       this(delays, firstTurn, keepsStates, List.of());
+    }
+
+    /** Whether an event is on time, and has a delay only because a later one needs its own. */
+    public boolean onlyPrecedesATwin(int index) {
+      return delays.get(index).equals(Delay.NONE)
+          && delays.get(delays.size() - 1).equals(Delay.OF_A_TWIN);
     }
   }
 

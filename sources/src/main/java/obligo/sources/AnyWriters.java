@@ -43,6 +43,7 @@ final class AnyWriters extends GuessedWriters {
 
   @Override
   void begin(long lastServedMs, long nowMs) {
+    super.begin(lastServedMs, nowMs);
     steady.forEach((writer, reachedMs) -> holes.inherit(writer, reachedMs, nowMs));
   }
 

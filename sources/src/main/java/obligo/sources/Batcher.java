@@ -1,6 +1,7 @@
 package obligo.sources;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -71,6 +72,10 @@ public final class Batcher {
 
   private long oldIdsEpoch = -1;
   private long nextEpoch;
+
+  /** A post with events in the epochs before this one may have lost its answer. */
+  private long unansweredBefore;
+
   private List<LateEvent> lateInLastBatches = new ArrayList<>();
 
   /** For a node whose epochs before {@code nextEpoch} have ended. */
@@ -93,6 +98,11 @@ public final class Batcher {
   /** No record has been placed in this epoch or a later one. */
   long firstEmptyEpoch() {
     return Math.max(nextEpoch, open.end());
+  }
+
+  /** Any post that it has taken may have lost its answer. See {@link LostAnswers}. */
+  void doubtAnswers() {
+    unansweredBefore = Math.max(firstEmptyEpoch(), nextEpoch + 1);
   }
 
   KnownTypes knownTypes() {
@@ -521,11 +531,16 @@ public final class Batcher {
     long epoch = nextEpoch;
     while (epoch < before && batches.size() < ENOUGH_BATCHES && bytes < ENOUGH_BYTES) {
       var content = new Content();
+      var lostAnswers = new LostAnswers(epoch < unansweredBefore && open.hasEventsWithNoIds(epoch));
       for (byte[] part : open.parts(epoch)) {
+        int ofEarlierPosts = content.events.size();
         content.addEncoded(part, codec);
+        lostAnswers.add(content.events.subList(ofEarlierPosts, content.events.size()));
         bytes += part.length;
       }
-      batches.add(batch(epoch, content, Math.min(before, open.nextAfter(epoch)), seen));
+      content.sort();
+      List<Batch.Delay> delays = delaysIn(epoch, content, seen, lostAnswers);
+      batches.add(batch(epoch, content, delays, Math.min(before, open.nextAfter(epoch)), seen));
       epoch = batches.getLast().through() + 1;
     }
     return batches;
@@ -536,20 +551,34 @@ public final class Batcher {
     return batchesBefore(open.end(), withGaps(open.end(), open.end(), delayed, forgottenBefore));
   }
 
-  /** An epoch, with as many of the empty ones that follow it as end in the same way. */
-  private Batch batch(long epoch, Content content, long emptyBefore, Coverage seen) {
-    content.sort();
+  /** See {@link Batch.Marks#delays}. It adds to the {@link #lateEvents}. */
+  private List<Batch.Delay> delaysIn(
+      long epoch, Content sorted, Coverage seen, LostAnswers lostAnswers) {
     List<Batch.Delay> delays = new ArrayList<>();
-    for (Timed timed : content.events) {
+    int index = 0;
+    for (Timed timed : sorted.events) {
       if (timed.sinceStartNs() < 0) {
         long timeMs = Timestamps.toMs(startNs(epoch) + timed.sinceStartNs());
         long epochs = epoch - times.epochAt(timeMs);
         lateInLastBatches.add(new LateEvent(epoch, delays.size(), timeMs));
-        delays.add(seen.exactDelay(epoch, epochs));
+        delays.add(
+            lostAnswers.mayRepeat(timed)
+                ? new Batch.Delay(epochs, epochs, true)
+                : seen.exactDelay(epoch, epochs));
       } else if (seen.delayed().contains(epoch) && !timed.restates()) {
         delays.add(seen.delayOnArrival(epoch));
+      } else if (lostAnswers.mayRepeat(timed)) {
+        delays.addAll(Collections.nCopies(index - delays.size(), Batch.Delay.NONE));
+        delays.add(Batch.Delay.OF_A_TWIN);
       }
+      index += timed.restates() ? 0 : 1;
     }
+    return delays;
+  }
+
+  /** An epoch, with as many of the empty ones that follow it as end in the same way. */
+  private Batch batch(
+      long epoch, Content content, List<Batch.Delay> delays, long emptyBefore, Coverage seen) {
     boolean isFlawed = content.isGap || mayRulesLookFor(content.passedOver, epoch);
     boolean isGap = isFlawed || !seen.covers(epoch);
     int restatedAt = content.eventsBeforeItRestates();

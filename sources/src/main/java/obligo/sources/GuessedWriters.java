@@ -16,6 +16,9 @@ import obligo.sources.LiveSource.Post;
 abstract sealed class GuessedWriters extends WriterPolicy permits NamedWriters, AnyWriters {
   private static final long SILENCE_IS_NOTICED_WITHIN_MS = 1000;
 
+  /** No writer is taken to give up on an answer sooner. */
+  private static final long LEAST_PATIENCE_MS = 1000;
+
   final Holes holes;
 
   GuessedWriters(SourceState state) {
@@ -26,6 +29,20 @@ abstract sealed class GuessedWriters extends WriterPolicy permits NamedWriters, 
   @Override
   Optional<String> whyHeld() {
     return state.hold.reason();
+  }
+
+  @Override
+  void begin(long lastServedMs, long nowMs) {
+    if (lastServedMs > 0) {
+      doubtAnswers();
+    }
+  }
+
+  /** An id shows a repeat for what it is. */
+  private void doubtAnswers() {
+    if (state.source.shape().id() == null) {
+      state.batcher.doubtAnswers();
+    }
   }
 
   @Override
@@ -82,6 +99,9 @@ abstract sealed class GuessedWriters extends WriterPolicy permits NamedWriters, 
   /** It may be an old attempt, which was overtaken by one that is saved. */
   @Override
   void refused(String writer, RefusedPost post, long nowMs) {
+    if (writer.equals(LiveSource.NO_WRITER)) {
+      doubtAnswers();
+    }
     if (!mayHavePassedOverEvents(post) && post.isARepeat(state.batcher::isRepeat)) {
       refusedEarlier(List.of(post), nowMs);
     } else {
@@ -96,6 +116,7 @@ abstract sealed class GuessedWriters extends WriterPolicy permits NamedWriters, 
   /** A record of an epoch that has ended was saved, or is too late for any gap. */
   @Override
   void refusedEarlier(List<RefusedPost> posts, long nowMs) {
+    doubtAnswers();
     Map<Long, Set<Long>> savedByEpoch = new HashMap<>();
     Predicate<RefusedPost.Mark> isMissing =
         mark ->
@@ -130,6 +151,7 @@ abstract sealed class GuessedWriters extends WriterPolicy permits NamedWriters, 
 
   @Override
   void noteSilentProcess(String process, long nowMs) {
+    doubtAnswers();
     awaitHangingPosts(nowMs);
   }
 
@@ -141,6 +163,9 @@ abstract sealed class GuessedWriters extends WriterPolicy permits NamedWriters, 
 
   @Override
   void finishedSaving(long beganMs, long nowMs) {
+    if (nowMs - beganMs > LEAST_PATIENCE_MS) {
+      doubtAnswers();
+    }
     if (state.hold.isStall(nowMs - beganMs)) {
       state.frontiers.hasBacklog(state.writersTimeMs(beganMs), nowMs);
       holes.answeredSlowly(state.writersTimeMs(beganMs), state.writersTimeMs(nowMs));

@@ -25,6 +25,7 @@ final class NamedWriters extends GuessedWriters {
 
   @Override
   void begin(long lastServedMs, long nowMs) {
+    super.begin(lastServedMs, nowMs);
     names.forEach(name -> holes.inherit(name, claimedBy(name, nowMs), nowMs));
   }
 

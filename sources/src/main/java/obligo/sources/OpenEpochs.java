@@ -28,6 +28,8 @@ final class OpenEpochs {
     /** The stamp of its first entry that has ids. */
     long idsFromMs = Long.MAX_VALUE;
 
+    boolean hasEventsWithNoIds;
+
     List<byte[]> parts = new ArrayList<>();
   }
 
@@ -76,10 +78,17 @@ final class OpenEpochs {
     return open != null && open.idsFromMs < stampMs;
   }
 
+  /** Whether an open epoch has events of an entry that has neither an id nor a key. */
+  boolean hasEventsWithNoIds(long epoch) {
+    Epoch open = epochs.get(epoch);
+    return open != null && open.hasEventsWithNoIds;
+  }
+
   /** Takes in a part of the entry that has these ids. */
   void add(EpochPart part, EntryIds ids) {
     Epoch open = epochs.computeIfAbsent(part.epoch(), _ -> new Epoch());
     open.idsFromMs = ids.ids().isEmpty() ? open.idsFromMs : Math.min(open.idsFromMs, ids.stampMs());
+    open.hasEventsWithNoIds |= ids.ids().isEmpty() && part.usage().events() > 0;
     long bytes = (long) BYTES_OF_A_PART + part.content().length;
     open.usage = open.usage.plus(part.usage());
     open.bytes += bytes;

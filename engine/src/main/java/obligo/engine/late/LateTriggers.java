@@ -91,7 +91,7 @@ public final class LateTriggers {
           case TRUE -> pending.decide(instances, entry, slot, Verdict.MET, late);
           case FALSE -> pending.decide(instances, entry, slot, Verdict.BROKEN, broken);
           case UNKNOWN -> {
-            if (delayOf(epoch, index) == 0
+            if ((delayOf(epoch, index) == 0 && !epoch.marks().onlyPrecedesATwin(index))
                 || earliest < 0
                 || ownEpochs.mayNeedItsPlace(rule, trigger, earliest, delay.mayRepeat())) {
               pending.decide(instances, entry, slot, Verdict.UNDECIDED, late);

@@ -1,0 +1,26 @@
+# A post that had lost its answer counted twice
+
+Found by a model that read the manual for [unsafe defaults](../unsafe-defaults.md#posts-with-no-id), as row 5.
+
+**How it showed.** Only in the tests below. A source has times and no `id`, and a post has no key. The leader saves it and dies before it answers. The writer sends it again, as the manual says, and both copies count. So `count(...) <= 1` is `broken`.
+
+**Cause.** Nothing tells a repeat from a twin, and both were taken for certain.
+
+**Fix.** Both are still saved, and the second is marked as a possible repeat if the node has seen a fault that can lose an answer: a failover, an answer that took over a second, a silent process, or status 503 anywhere. That holds in the epochs that were open at the fault and have events with no id or key (`LostAnswers`). An event is marked there if an earlier post has one with the same time and fields, or if it is late.
+
+The mark is that of a repeat by arrival, which may have happened an epoch earlier. So monitors needed no new kind of doubt, and no format changes. A count, a sum or an order that rests on the copy is `undecided`, and so is the copy's own instance.
+
+| option, weighed by reading | trouble |
+| --- | --- |
+| Mark every twin | Two workers that charge one order are a healthy source, and the very thing that a rule about duplicates looks for |
+| Save the copy as a late event of the next epoch | It pages, widens the lateness, and makes a state unknown |
+| Move the copy to the front of its epoch, where late events stand | It would turn a state on before the triggers in between |
+| Flag posts that come during a hold | A relay's death is noticed only after its writer has sent again |
+
+**A wrong guess.** Marks are kept for an epoch's first events, so those before a copy get an empty one. That was first taken to mean "on time" everywhere. But a source by arrival writes the same for an event that was held up within its epoch, and three tests of `LateTriggersTest` failed. It now means that only before a copy.
+
+**Tests.** `LostAnswersTest` for the marks, and `TwinPostsTest` for the verdicts.
+
+**Cost.** True twins in the epochs of such a fault give `undecided` too. So does a rule that asks what came before or after its trigger, for the triggers that precede a copy in its epoch. Those triggers leave the live path, and the node's peers pay what [any late event](../moving-late-matches.md#how-it-was-checked) costs them. None of that was measured.
+
+**What no design can mend.** An answer that is lost on its way, with no fault that the cluster sees, leaves the bytes of two healthy twins. So does a copy that comes after its epoch and the wait for `retry` have ended. Only an `id` or a key helps there.
