@@ -131,6 +131,7 @@ public final class HttpPort implements AutoCloseable {
   static SslContext tls(Identity identity) {
     try {
       return SslContextBuilder.forServer(identity.key(), identity.certificate())
+          .keyStoreType(Identity.KEY_STORE_TYPE)
           .protocols("TLSv1.3", "TLSv1.2")
           .sessionCacheSize(TLS_SESSIONS)
           .build();

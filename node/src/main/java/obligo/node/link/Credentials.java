@@ -66,6 +66,7 @@ public final class Credentials {
   private static SslContext build(Identity identity, SslContextBuilder builder) {
     try {
       return builder
+          .keyStoreType(Identity.KEY_STORE_TYPE)
           .trustManager(identity.trust().managers())
           .protocols("TLSv1.3")
           .sessionTimeout(RESUMABLE_SECONDS)

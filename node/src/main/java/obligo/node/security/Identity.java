@@ -17,6 +17,11 @@ import obligo.model.BadInput;
 
 /** What one process proves its name with, and what it checks the names of others against. */
 public record Identity(String process, PrivateKey key, X509Certificate certificate, Trust trust) {
+  /**
+   * For key stores that never leave memory. The default type would stretch their empty password
+   * with 10,000 rounds of hashing, whenever a key goes in or out.
+   */
+  public static final String KEY_STORE_TYPE = "JKS";
 
   public static Identity load(Secrets secrets, String process) {
     return load(secrets, process, secrets.trust());
@@ -61,7 +66,7 @@ public record Identity(String process, PrivateKey key, X509Certificate certifica
   /** Shows this identity and trusts its authority, in one of the JDK's protocols. */
   public SSLContext context(String protocol) {
     try {
-      KeyStore store = KeyStore.getInstance("JKS");
+      KeyStore store = KeyStore.getInstance(KEY_STORE_TYPE);
       store.load(null, null);
       store.setKeyEntry("self", key, new char[0], new Certificate[] {certificate});
       var keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
