@@ -1,89 +1,70 @@
 package obligo.cli.cluster;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.Optional;
+import java.util.stream.Stream;
+import obligo.language.WorkloadFolder;
+import obligo.node.deployment.Settings;
 
 /**
  * A process's classes, loaded and linked ahead of time, in one file that all JVMs on the machine
- * map. It lies among the jars, or where systemd says. Without it, processes only start slower.
+ * map. Making it takes longer than one start saves, so it comes with a release, and a checkout goes
+ * without.
  */
-final class AotCache {
-  private static final long TRAINING_LIMIT_S = 120;
-
-  private AotCache() {}
-
-  /** The JVM options that use the cache, or none. It is made first if that is worth the wait. */
-  static List<String> options(Path deploymentFile, boolean worthMaking)
-      throws InterruptedException {
-    List<Path> jars = JavaCommand.classPath();
-    if (!jars.stream().allMatch(Files::isRegularFile)) {
-      return List.of();
-    }
-    try {
-      String name = "process-" + key(jars) + ".aot";
-      String folder = System.getenv("CACHE_DIRECTORY");
-      Path cache = folder == null ? jars.getFirst().resolveSibling(name) : Path.of(folder, name);
-      if (worthMaking && !Files.exists(cache)) {
-        make(cache, deploymentFile);
-      }
-      // Mapped at its own address, the file needs no patching, and so its pages stay shared.
-      return Files.exists(cache)
-          ? List.of(
-              "-XX:AOTCache=" + cache,
-              "-XX:+UnlockDiagnosticVMOptions",
-              "-XX:ArchiveRelocationMode=0")
-          : List.of();
-    } catch (IOException e) {
-      System.err.println("going on without a start-up cache: " + e.getMessage());
-      return List.of();
+record AotCache(Path file, List<Path> jars) {
+  /** The one that lies among these jars. It fits them only in the same order, wherever they are. */
+  private static AotCache among(Path folder) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return new AotCache(
+          folder.resolve("processes.aot"),
+          files.filter(it -> it.toString().endsWith(".jar")).sorted().toList());
     }
   }
 
-  /** What the JVM checks before it uses a cache. Copying a build elsewhere may change it. */
-  private static String key(List<Path> jars) throws IOException {
-    List<String> facts = new ArrayList<>(List.of(Runtime.version().toString()));
-    for (Path jar : jars) {
-      facts.add(jar + " " + Files.size(jar) + " " + Files.getLastModifiedTime(jar));
-    }
-    return Integer.toHexString(facts.hashCode());
+  static Optional<AotCache> shipped() throws IOException {
+    String folder = System.getProperty("obligo.lib");
+    return folder == null
+        ? Optional.empty()
+        : Optional.of(among(Path.of(folder))).filter(it -> Files.exists(it.file));
   }
 
-  private static void make(Path cache, Path deploymentFile)
-      throws IOException, InterruptedException {
-    Path draft = cache.resolveSibling("draft.aot");
-    Path log = cache.resolveSibling("aot.log");
-    try (var lock = FileChannel.open(cache.resolveSibling("aot.lock"), CREATE, WRITE);
-        var _ = lock.lock()) {
-      if (Files.exists(cache)) {
-        return;
+  /** Mapped at its own address, the file needs no patching, and so its pages stay shared. */
+  List<String> options() {
+    return List.of(
+        "-XX:AOTCache=" + file, "-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0");
+  }
+
+  /** Makes it for a release. Takes the folder of the jars, and then rules folders to train on. */
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    AotCache cache = among(Path.of(arguments[0]));
+    List<String> options =
+        List.of(
+            "-XX:+UseG1GC",
+            "-XX:AOTCacheOutput=" + cache.file,
+            "-XX:+UnlockDiagnosticVMOptions",
+            // Machine code might not suit the processor that runs it, nor profiles its rules.
+            "-XX:-AOTAdapterCaching",
+            "-XX:-AOTRecordTraining",
+            "-XX:TieredStopAtLevel=1",
+            JavaCommand.CARRIERS);
+    List<String> command = JavaCommand.java(options, cache.jars, Training.class);
+    command.addAll(List.of(arguments).subList(1, arguments.length));
+    System.exit(new ProcessBuilder(command).inheritIO().start().waitFor());
+  }
+
+  /** The JVM keeps the classes that this loads. */
+  static final class Training {
+    private Training() {}
+
+    public static void main(String[] folders) throws IOException, InterruptedException {
+      for (String folder : folders) {
+        var rules = WorkloadFolder.loadStored(Path.of(folder)).ruleSet();
+        var _ = new JitWarmup(rules, Settings.DEFAULT, JitWarmup.Size.BUSY, JitWarmup.LIMIT).run();
       }
-      System.err.println("making a start-up cache, once for this build");
-      var options = List.of("-XX:+UseG1GC", "-XX:AOTCacheOutput=" + draft);
-      Process training =
-          new ProcessBuilder(JavaCommand.java(options, JitWarmup.class, deploymentFile.toString()))
-              .redirectErrorStream(true)
-              .redirectOutput(log.toFile())
-              .start();
-      try {
-        if (!training.waitFor(TRAINING_LIMIT_S, TimeUnit.SECONDS) || training.exitValue() != 0) {
-          throw new IOException("its training run failed; see " + log);
-        }
-      } finally {
-        training.destroyForcibly();
-      }
-      try (var lines = Files.lines(log)) {
-        lines.filter(line -> line.startsWith(JitWarmup.GOING_ON)).forEach(System.err::println);
-      }
-      Files.move(draft, cache, StandardCopyOption.ATOMIC_MOVE);
+      System.exit(0);
     }
   }
 }

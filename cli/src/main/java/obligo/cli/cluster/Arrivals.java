@@ -1,5 +1,6 @@
 package obligo.cli.cluster;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -47,7 +48,7 @@ final class Arrivals {
   }
 
   /** The processes that are to be started now. */
-  List<Arrival> look() throws InterruptedException {
+  List<Arrival> look() throws IOException {
     try {
       var _ = directory.refresh();
     } catch (BadInput unusable) {

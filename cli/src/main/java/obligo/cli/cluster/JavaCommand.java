@@ -1,9 +1,11 @@
 package obligo.cli.cluster;
 
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import obligo.node.Main;
@@ -13,13 +15,8 @@ import obligo.node.deployment.ProcessSpec;
 
 /** The argument list that starts a process. {@code OBLIGO_PROCESS_OPTS} adds options, which win. */
 public final class JavaCommand {
-  /** A rehearsal takes some 15 seconds of a core, and four times that for a busy process. */
+  /** A rehearsal takes some 6 seconds of a core, and four times that for a busy process. */
   private static final int MOST_REHEARSALS_TO_A_CORE = 3;
-
-  /**
-   * With fewer processes to a core, and no rehearsal, making a cache takes longer than it saves.
-   */
-  private static final int CACHED_FROM_TO_A_CORE = 8;
 
   /**
    * A monitor's loops are long, but their methods are called only ten times a second. Left to
@@ -39,8 +36,7 @@ public final class JavaCommand {
   /**
    * Much code runs once for each batch or connection. With the JVM's threshold of 200 calls it
    * would outlast the rehearsal in the interpreter, and be compiled during the first minute of
-   * load. Handshakes keep that threshold: the first seconds have just enough of them to reach a
-   * lower one. And all that new code is no reason to collect the whole heap in search of old code.
+   * load. And all that new code is no reason to collect the whole heap in search of old code.
    */
   private static final List<String> EARLY_COMPILING =
       List.of(
@@ -48,8 +44,6 @@ public final class JavaCommand {
           "-XX:Tier0BackedgeNotifyFreqLog=7",
           "-XX:Tier3InvocationThreshold=12",
           "-XX:Tier3CompileThreshold=200",
-          "-XX:CompileCommand=quiet",
-          "-XX:CompileCommand=CompileThresholdScaling,*security*::*,16.0",
           "-XX:ReservedCodeCacheSize=240m",
           "-XX:SweeperThreshold=50");
 
@@ -58,7 +52,7 @@ public final class JavaCommand {
    * one that has none, the process hangs for good, and a quiet process would have only two. They
    * start on demand. See journal/bugs/two-carriers-waited-to-load-a-class.md.
    */
-  private static final String CARRIERS = "-Djdk.virtualThreadScheduler.parallelism=32";
+  static final String CARRIERS = "-Djdk.virtualThreadScheduler.parallelism=32";
 
   /**
    * Its clients would log each attempt to connect. The connector says when trouble begins and ends.
@@ -74,10 +68,10 @@ public final class JavaCommand {
   private final boolean crowded;
   private final boolean expectsLoad;
   private final boolean rehearses;
-  private final List<String> cacheOptions;
+  private final Optional<AotCache> cache;
 
   /** For a machine that runs these processes. */
-  public JavaCommand(Path deploymentFile, List<ProcessSpec> onMachine) throws InterruptedException {
+  public JavaCommand(Path deploymentFile, List<ProcessSpec> onMachine) throws IOException {
     int processes = onMachine.size();
     this.onMachine = onMachine;
     this.deploymentFile = deploymentFile.toAbsolutePath().normalize();
@@ -85,9 +79,7 @@ public final class JavaCommand {
     this.crowded = 2 * processes > cores;
     this.expectsLoad = expectsLoad(deploymentFile);
     this.rehearses = processes <= MOST_REHEARSALS_TO_A_CORE * cores && expectsLoad;
-    this.cacheOptions =
-        AotCache.options(
-            this.deploymentFile, rehearses || processes >= CACHED_FROM_TO_A_CORE * cores);
+    this.cache = AotCache.shipped();
   }
 
   private static boolean expectsLoad(Path deploymentFile) {
@@ -96,7 +88,7 @@ public final class JavaCommand {
   }
 
   public List<String> of(ProcessSpec process) {
-    List<String> options = new ArrayList<>(cacheOptions);
+    List<String> options = new ArrayList<>(cache.map(AotCache::options).orElse(List.of()));
     options.addAll(Heap.here().optionsFor(process, onMachine, expectsLoad));
     options.addAll(List.of("-XX:MetaspaceSize=96m", "-XX:TrimNativeHeapInterval=20000"));
     options.addAll(COMPILERS);
@@ -112,7 +104,10 @@ public final class JavaCommand {
       }
     }
     Class<?> main = rehearses ? JitWarmup.class : Main.class;
-    return java(options, main, deploymentFile.toString(), process.name());
+    String classPath = cache.map(it -> joined(it.jars())).orElseGet(JavaCommand::classPathArgument);
+    List<String> command = java(options, classPath, main.getName());
+    command.addAll(List.of(deploymentFile.toString(), process.name()));
+    return List.copyOf(command);
   }
 
   /** The process that reads and writes Kafka for these. */
@@ -147,11 +142,9 @@ public final class JavaCommand {
     return command;
   }
 
-  /** A JVM on this one's class path, with the options that all processes share. */
-  static List<String> java(List<String> options, Class<?> main, String... arguments) {
-    List<String> command = java(options, classPathArgument(), main.getName());
-    command.addAll(List.of(arguments));
-    return List.copyOf(command);
+  /** A JVM with the options that all processes share. Arguments may be added to the list. */
+  static List<String> java(List<String> options, List<Path> jars, Class<?> main) {
+    return java(options, joined(jars), main.getName());
   }
 
   private static List<String> java(List<String> options, String classPath, String main) {
@@ -176,12 +169,14 @@ public final class JavaCommand {
   /** The launcher's jars are one folder, and naming that keeps a hundred paths out of ps. */
   private static String classPathArgument() {
     String folder = System.getProperty("obligo.lib");
-    return folder != null
-        ? Path.of(folder, "*").toString()
-        : classPath().stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator));
+    return folder != null ? Path.of(folder, "*").toString() : joined(classPath());
   }
 
-  static List<Path> classPath() {
+  private static String joined(List<Path> jars) {
+    return jars.stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator));
+  }
+
+  private static List<Path> classPath() {
     return Pattern.compile(File.pathSeparator)
         .splitAsStream(System.getProperty("java.class.path"))
         .map(entry -> Path.of(entry).toAbsolutePath())

@@ -56,12 +56,12 @@ import obligo.node.report.ReportJson;
  */
 final class JitWarmup {
   /** How the report of a failed one begins. */
-  static final String GOING_ON = "going on without ";
+  private static final String GOING_ON = "going on without ";
 
   private static final Duration PATIENCE = Duration.ofSeconds(45);
 
   /** A machine that is too slow for the whole of it must still come to serve. */
-  private static final Duration LIMIT = Duration.ofSeconds(105);
+  static final Duration LIMIT = Duration.ofSeconds(30);
 
   private static final Duration TIME_TO_END = Duration.ofSeconds(15);
 
@@ -76,12 +76,12 @@ final class JitWarmup {
     /**
      * Enough for the quick compiler. With a sample of the rules, much of the engine stayed cold.
      */
-    static final Size QUIET = new Size(3, 1, 10_000, 80, 600);
+    static final Size QUIET = new Size(3, 1, 10_000, 20, 200);
 
     /**
      * Enough for the optimising compiler. Two kinds of node have three each, as a rendezvous needs.
      */
-    static final Size BUSY = new Size(6, 2, 10_000, 120, 3_000);
+    static final Size BUSY = new Size(6, 2, 10_000, 60, 3_000);
   }
 
   private final RuleSet rules;
@@ -114,16 +114,11 @@ final class JitWarmup {
   }
 
   /**
-   * Takes the arguments of {@link Main}, and starts that process after rehearsing. One that is
-   * restarting is awaited, and so rehearses in the background. Given no process, it only rehearses,
-   * for the {@link AotCache}.
+   * Takes the arguments of {@link Main}, and starts that process. One that is restarting is
+   * awaited, and so rehearses in the background. At a first start only a busy one rehearses: any
+   * other would spend ten times what that saves it, while the whole cluster waits.
    */
   public static void main(String[] arguments) throws InterruptedException {
-    if (arguments.length == 1) {
-      // Even a failed rehearsal has loaded classes that are worth keeping.
-      attempt(DeploymentFile.read(Path.of(arguments[0])), Size.QUIET, () -> true);
-      System.exit(0);
-    }
     Optional<BackgroundWarmup.Work> later = Optional.empty();
     try {
       Deployment deployment = DeploymentFile.read(Path.of(arguments[0]));
@@ -131,7 +126,7 @@ final class JitWarmup {
       Size size = process.busy() ? Size.BUSY : Size.QUIET;
       if (Files.exists(Path.of(process.data()))) {
         later = Optional.of(mayGoOn -> attempt(deployment, size, mayGoOn));
-      } else {
+      } else if (process.busy()) {
         attempt(deployment, size, () -> true);
         // Now, and not in the first epochs, and so that the heap starts small.
         System.gc();
