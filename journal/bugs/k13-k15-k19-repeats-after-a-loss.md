@@ -4,11 +4,20 @@ These were recorded as limits of earlier fixes. A model looked at each again at 
 
 ## K13: a post by arrival that a release before 0.3.0 saved twice
 
-**It is open.** [The proof](read-again-counts-twice.md#why-no-later-release-can-count-it-rightly) rules out `met` and `broken`, and leaves `undecided`. That would take a late event with no fields that doubts only counts and sums, from the loss to the upgrade. It was not built:
+**It is open.** [The proof](read-again-counts-twice.md#why-no-later-release-can-count-it-rightly) rules out `met` and `broken`, and leaves `undecided`. That would take a late event with no fields that doubts only counts and sums, from the loss to the upgrade. Three things spoke against it:
 
 - A late event with no fields now stands for any event, under every rule. A second kind changes the journal, the frames and the stored lists.
 - It would be added at the next upgrade, when 0.3.0 has already judged by those posts. It could help only instances that are still open.
 - Until their windows have passed the loss, every count at that node whose verdict one event could change would be `undecided`, though few posts were repeats, or none.
+
+**An attempt, which failed.** [The monitors' half](k13-a-span-of-possible-repeats.patch) was then built, with the doubt narrowed to the minute after the loss. The source's half was not. The loss ends in epoch 74, the upgrade is in epoch 700, and the rule allows one capture in 800 epochs.
+
+| the captures | right | a rule that looks back | one that looks ahead |
+| --- | --- | --- | --- |
+| in 30, and its repeat in 74 | `undecided` | `undecided` | `broken`, before the upgrade |
+| two true ones, in 710 and 720 | `broken` | `undecided` | `undecided` |
+
+So it mends one false alarm, comes too late for the other, and silences true alarms of a healthy source for a whole window. A count that is doubted does not say in which epochs its matches lie. Left to try: to ask again for those, as a [moved](../moving-late-matches.md) instance does, which a folded one cannot.
 
 The marked test is `RelocationTest.norIfAnEarlierReleaseSavedItAsOnTime` (`K13`). It asks for `undecided`, since what is stored is the same as for two true events.
 
@@ -18,8 +27,14 @@ The [limit](../bookmarks.md) was that it counts twice. No count or sum does so: 
 
 **What is open** is that it can trigger a second instance, in the epoch that saves it. If its partition of the log was lost too, the first verdict is gone from the log, though subscribers may have had it. The bookmark was the only record of whether the message had been read. To pass it over would lose one that had not, which is worse. The marked test is `SecondReadingTest.norIsItSavedAgain` (`no-bookmark`).
 
+**No second reading can mend it.** The lost journal sealed its last judged epoch either before it read the straggler or after. Only that journal and that partition knew which, so all that is left is the same in both runs. The marked test and `aLateMessageBeyondWhatMustHaveBeenReadIsSaved` are those two runs, and demand opposite things of a straggler. Two ways to make the first reading unambiguous [were built, and failed](a-lost-site-passed-over-unread-messages.md#a-straggler-then-counted-twice).
+A third copy of the bookmark, in the control log, would only move the case to the loss of three replica sets, and each straggler's seal would wait for it. It is not built. Both verdicts are true, and the log has only one of them.
+
 ## K19: a sink takes two equal events for one
 
 After a restore, the topic has the verdict of an event that is lost, and the log has one of an event with the same declared fields and epoch. The sink leaves that one out. **It is open.** [The sink sees the same](sink-repeat-an-event-whose-index-moved.md#what-no-sink-can-tell) when one event has merely moved to another index, which is far commoner. To write it with `obligo.may-repeat` would repeat the alarm of every moved event. The marked test is `InstancesTest.anEqualEventWhoseTwinWasLostGetsItsOwnVerdict` (`lost-twin`).
+
+**With no `id`, no design can mend it.** After the restore a writer posts a record that equals one whose verdict the topic has. It is the same event, sent again, or its twin. Every process gets the same bytes in both runs, and the topic must get a verdict in only one.
+With an `id` that is no declared field, the two do differ at the source. Its digest would have to travel with each trigger through the journal, the pending set, the store and the log. That is not built, and to declare the id as a field does the same.
 
 The other half of K19 is what `--without-later-rules` asks for. The backup's rules give `broken`, and a sink with `only` has written no verdict of that instance before.

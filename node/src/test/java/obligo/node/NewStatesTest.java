@@ -107,10 +107,13 @@ class NewStatesTest {
       save(cluster, "{'node':'a','epoch':0,'through':2999}");
       var change = CompletableFuture.supplyAsync(() -> apply(cluster), Thread::startVirtualThread);
       long savedBefore = 3000;
+      // The ledger leaps, so that the version cannot start ahead of it.
       // The change has asked all processes how far they are, and now waits for the silent one.
       try (var _ = silent.accept()) {
-        for (long epoch = 3000; !change.isDone(); epoch++) {
-          save(cluster, "{'node':'a','epoch':%d,'restate':true}".formatted(epoch));
+        for (long epoch = 3000; !change.isDone(); epoch += 1000) {
+          save(
+              cluster,
+              "{'node':'a','epoch':%d,'through':%d,'restate':true}".formatted(epoch, epoch + 999));
           savedBefore =
               newestVersion(cluster).get("version").integer() == 1 ? epoch + 1 : savedBefore;
         }
