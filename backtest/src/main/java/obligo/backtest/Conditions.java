@@ -139,7 +139,7 @@ public interface Conditions {
     return Capacity.UNLIMITED;
   }
 
-  /** Asked once for each node's monitor. Each worker has the monitor's {@link Capacity}. */
+  /** Asked once for each monitor. Each worker has the monitor's {@link Capacity}. */
   default Workers workersOf(Address seat) {
     return Workers.NONE;
   }

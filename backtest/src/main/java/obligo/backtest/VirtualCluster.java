@@ -393,7 +393,13 @@ public final class VirtualCluster {
           conditions.workersOf(self));
     }
     var hub =
-        new HubMonitor(context, logOf(replica), controlLinkOf(replica), wire, laneHostOf(replica));
+        new HubMonitor(
+            context,
+            logOf(replica),
+            controlLinkOf(replica),
+            wire,
+            laneHostOf(replica),
+            conditions.workersOf(self));
     partitionOf(self.participant()).introduce(hub::startCold);
     return hub;
   }

@@ -10,6 +10,8 @@ import obligo.control.ControlLink;
 import obligo.engine.global.GlobalOwner;
 import obligo.engine.hub.Router;
 import obligo.engine.late.LateMatches;
+import obligo.engine.parallel.Parallelism;
+import obligo.engine.parallel.Workers;
 import obligo.engine.rules.Plans;
 import obligo.engine.session.Sessions;
 import obligo.model.Epochs;
@@ -54,6 +56,7 @@ public final class HubMonitor implements Monitor {
   private final VerdictProducer producer;
   private final VerdictLogServer logServer;
   private final Sessions sessions;
+  private final Parallelism parallelism;
   private final Router router;
   private final Lanes lanes;
   private final LaneCount laneCount;
@@ -74,7 +77,8 @@ public final class HubMonitor implements Monitor {
       Partition partition,
       ControlLink control,
       Wire wire,
-      LaneHost laneHost) {
+      LaneHost laneHost,
+      Workers workers) {
     Layout layout = context.layout();
     var host = new Host();
     this.context = context;
@@ -91,6 +95,8 @@ public final class HubMonitor implements Monitor {
             host);
     sessions =
         new Sessions(layout, self, wire, host, RouterMonitor.keysOf(context, 1), context.meter());
+    parallelism = new Parallelism(workers);
+    sessions.useWorkers(parallelism);
     lanes = new Lanes(context, laneHost);
     sessions.transport().watchLeases(lanes::meet);
     laneCount = new LaneCount(layout, self, laneHost, sessions::notify);
@@ -129,6 +135,7 @@ public final class HubMonitor implements Monitor {
   @Override
   public long step(long timeMs) {
     nowMs = timeMs;
+    parallelism.beginStep(workDone(), nowMs);
     while (!fromLogServer.isEmpty()) {
       fromLogServer.remove().run();
     }

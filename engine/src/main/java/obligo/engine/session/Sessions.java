@@ -40,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  * One monitor's sessions with all participants. That with itself goes through a queue, with no
  * codec. In each step, call {@link #deliver}, do the work, and call {@link #flush}.
  *
- * <p>At a busy node, workers decode messages and encode obligations, each for sessions of its own.
+ * <p>At a busy node or hub, workers decode messages and encode obligations, each for sessions of
+ * its own.
  */
 public final class Sessions implements Peers {
   /** The monitor that the sessions serve. */
@@ -192,9 +193,9 @@ public final class Sessions implements Peers {
     vocabularies.add(vocabulary);
   }
 
-  /** It comes before the first step. A hub's sessions share keys, and so cannot use workers. */
-  public void useWorkers(Parallelism ofANode) {
-    parallelism = ofANode;
+  /** It comes before the first step. */
+  public void useWorkers(Parallelism ofTheMonitor) {
+    parallelism = ofTheMonitor;
   }
 
   /**
@@ -237,12 +238,14 @@ public final class Sessions implements Peers {
   private void readHeld() {
     if (undecodedBytes > 0) {
       undecodedBytes = 0;
+      List<Session> withMessages = holding.stream().mapToObj(this::with).toList();
+      withMessages.forEach(session -> session.channel.guessKeys(nowMs));
       parallelism.forEach(
-          holding.stream().mapToObj(this::with).toList(),
+          withMessages,
           session -> session.undecodedBytes,
           session -> {
             session.undecodedBytes = 0;
-            session.channel.decodeAhead(nowMs);
+            session.channel.decodeAhead();
           });
     }
     for (int peer = holding.nextSetBit(0); peer >= 0; peer = holding.nextSetBit(peer + 1)) {

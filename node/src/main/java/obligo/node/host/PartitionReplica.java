@@ -126,7 +126,14 @@ public final class PartitionReplica extends Replica {
 
   private Monitor newHub(
       long term, Partition partition, ControlLink link, Wire wire, LaneThreads threads) {
-    var hub = new HubMonitor(context(term, log.rulebook()), partition, link, wire, threads);
+    var hub =
+        new HubMonitor(
+            context(term, log.rulebook()),
+            partition,
+            link,
+            wire,
+            threads,
+            WorkerThreads.OF_THE_PROCESS);
     if (!checked.isDone()) {
       hub.startCold(checked::finish);
     }
