@@ -95,7 +95,7 @@ final class JournalMachine implements Machine {
       List<Batch> batches = new ArrayList<>();
       for (Entry entry : entriesOf(epoch)) {
         if (!last.containsKey(entry)) {
-          last = Map.of(entry, decode(entry, epoch));
+          last = Map.of(entry, decode(entry));
         }
         batches.addAll(Objects.requireNonNull(last.get(entry)).apply(epoch));
       }
@@ -515,8 +515,8 @@ final class JournalMachine implements Machine {
     return log.read(entry.span()).getFirst().bytes();
   }
 
-  /** Gives a command's batches by epoch, beginning with this one. */
-  private LongFunction<List<Batch>> decode(Entry entry, long first) throws IOException {
+  /** Gives a command's batches by epoch. */
+  private LongFunction<List<Batch>> decode(Entry entry) throws IOException {
     synchronized (this) {
       Recent own = recent.get(entry);
       StoredBatches known = lastRead.get(entry);
@@ -526,7 +526,7 @@ final class JournalMachine implements Machine {
         return known::of;
       }
     }
-    var batches = new StoredBatches(bytesOf(entry), codec, first);
+    var batches = new StoredBatches(bytesOf(entry), codec);
     synchronized (this) {
       lastRead.add(entry, batches);
     }

@@ -8,33 +8,28 @@ import obligo.model.Batch;
 
 /**
  * A command that has been read back from the log. It may hold hundreds of epochs, and its events
- * take several times its bytes, so only those that were last asked for stay decoded.
+ * take several times its bytes, so only those that were last asked for stay decoded. A batch is
+ * found by decoding the one before, so a reader that goes forward decodes each once.
  */
 final class StoredBatches {
-  private record Place(long epoch, long through, int offset) {}
+  private record Place(long epoch, long through, boolean endsItsEpoch, int offset) {}
 
   private final byte[] command;
   private final int version;
   private final BatchBytes codec;
-  private final List<Place> places = new ArrayList<>();
-  private int firstDecoded;
-  private List<Batch> decoded = new ArrayList<>();
 
-  /** Keeps the batches of that epoch, which is about to be asked for. */
-  StoredBatches(byte[] command, BatchBytes codec, long epoch) {
+  /** Of the batches before {@link #unseen}. */
+  private final List<Place> places = new ArrayList<>();
+
+  private final ByteReader unseen;
+  private int firstDecoded;
+  private List<Batch> decoded = List.of();
+
+  StoredBatches(byte[] command, BatchBytes codec) {
     this.command = command;
     this.version = JournalCommand.versionOf(command);
     this.codec = codec;
-    for (ByteReader in = JournalCommand.atBatches(command); in.hasMore(); ) {
-      int offset = in.position();
-      Batch batch = codec.readFromJournal(version, in);
-      places.add(new Place(batch.epoch(), batch.through(), offset));
-      if (batch.through() < epoch) {
-        firstDecoded++;
-      } else if (batch.epoch() <= epoch) {
-        decoded.add(batch);
-      }
-    }
+    unseen = JournalCommand.atBatches(command);
   }
 
   int bytes() {
@@ -48,11 +43,28 @@ final class StoredBatches {
     while (to < places.size() && places.get(to).epoch() <= epoch) {
       to++;
     }
-    if (from != firstDecoded || to - from != decoded.size()) {
-      firstDecoded = from;
-      decoded = places.subList(from, to).stream().map(this::decode).toList();
+    boolean isDecoded = from == firstDecoded && to - from == decoded.size();
+    var found =
+        new ArrayList<>(
+            isDecoded ? decoded : places.subList(from, to).stream().map(this::decode).toList());
+    while (unseen.hasMore() && !hasSeenAllOf(epoch)) {
+      int offset = unseen.position();
+      Batch batch = codec.readFromJournal(version, unseen);
+      places.add(new Place(batch.epoch(), batch.through(), batch.end() != Batch.End.MORE, offset));
+      if (batch.through() < epoch) {
+        from++;
+      } else if (batch.epoch() <= epoch) {
+        found.add(batch);
+      }
     }
+    firstDecoded = from;
+    decoded = List.copyOf(found);
     return decoded;
+  }
+
+  private boolean hasSeenAllOf(long epoch) {
+    return !places.isEmpty()
+        && places.getLast().through() > (places.getLast().endsItsEpoch() ? epoch - 1 : epoch);
   }
 
   private Batch decode(Place place) {
