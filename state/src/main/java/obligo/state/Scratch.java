@@ -17,6 +17,22 @@ public interface Scratch {
   @Nullable Words save(Consumer<LongConsumer> content);
 
   /**
+   * The same, but another thread may take the words while the monitor goes on. So the content must
+   * read nothing that changes, and nothing of a scratch.
+   */
+  default Saving beginSaving(Consumer<LongConsumer> content) {
+    Words words = save(content);
+    return () -> words;
+  }
+
+  /** A save that has begun. */
+  @FunctionalInterface
+  interface Saving {
+    /** Waits for what {@link #save} would have returned. It is an error to call this twice. */
+    @Nullable Words finish();
+  }
+
+  /**
    * An array that was saved. If a word is damaged or has been released, to use it throws, so it is
    * never taken for zero.
    */

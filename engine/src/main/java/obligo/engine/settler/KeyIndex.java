@@ -51,6 +51,12 @@ final class KeyIndex {
   /** Segments get filters for so long after a window has spanned more. */
   private static final int FILTERED_EPOCHS = 600;
 
+  /**
+   * To add a key to a filter costs about as much as to seek one without. So such windows count only
+   * once they have sought a key in a segment for each so many of its rows.
+   */
+  private static final int ROWS_A_LONG_SEARCH = 8;
+
   /** To move so many rows to the disk is one unit of work. */
   private static final int ROWS_A_UNIT = 4;
 
@@ -61,6 +67,7 @@ final class KeyIndex {
     long filedAt;
     long usedAt;
     long wantedUntil;
+    long longSearches;
 
     Entry(Segment segment, boolean isScanned) {
       this.segment = segment;
@@ -160,11 +167,16 @@ final class KeyIndex {
     return entry.segment;
   }
 
-  /** Notes that the keys which are sought in a segment will be sought up to an epoch too. */
-  void noteWindow(Segment segment, long last) {
+  /** Notes that so many keys which are sought in a segment will be sought up to an epoch too. */
+  void noteWindow(Segment segment, int keys, long last) {
     long epochs = segment.to() - segment.from() + 1;
-    if (segment.size() > 0 && (last - segment.to()) / epochs > 2 * FEW_SEGMENTS) {
-      filtersUntil = now + FILTERED_EPOCHS;
+    boolean isLong = segment.size() > 0 && (last - segment.to()) / epochs > 2 * FEW_SEGMENTS;
+    Entry entry = isLong ? entryOf(segment.from()) : null;
+    if (entry != null) {
+      entry.longSearches += keys;
+      if (entry.longSearches * ROWS_A_LONG_SEARCH >= segment.size()) {
+        filtersUntil = now + FILTERED_EPOCHS;
+      }
     }
   }
 
@@ -252,9 +264,19 @@ final class KeyIndex {
       reviewAt = now + REVIEW_EPOCHS;
       dropFromDisk(entry -> entry.segment.to() < firstEpoch || !isWanted(entry));
     }
-    for (Entry next = nextToEvict(); next != null; next = nextToEvict()) {
+    int saved = onDisk.size();
+    for (Entry next; bytes() > mostBytes && (next = nextToEvict()) != null; ) {
       evict(next);
     }
+    // A busy node's segment takes longer to write than an epoch lasts, and no step should wait.
+    Entry next = onDisk.size() > saved ? nextToEvict() : null;
+    if (next != null && !next.equals(newest) && isWorthTheDisk(next)) {
+      next.segment.prepareToMove(scratch);
+    }
+  }
+
+  private boolean isWorthTheDisk(Entry entry) {
+    return isWanted(entry) && bytesOnDisk < mostBytes / 2;
   }
 
   private boolean isUsedLately(Entry entry) {
@@ -266,9 +288,6 @@ final class KeyIndex {
   }
 
   private @Nullable Entry nextToEvict() {
-    if (bytes() <= mostBytes) {
-      return null;
-    }
     long scanned =
         inHeap.stream()
             .filter(each -> each.isScanned)
@@ -286,9 +305,7 @@ final class KeyIndex {
   private void evict(Entry entry) {
     inHeap.remove(entry);
     Segment segment = entry.segment;
-    if (isWanted(entry)
-        && bytesOnDisk < mostBytes / 2
-        && segment.moveTo(scratch, () -> filterFor(segment.size()))) {
+    if (isWorthTheDisk(entry) && segment.moveTo(scratch, () -> filterFor(segment.size()))) {
       workDone += segment.size() / ROWS_A_UNIT;
       onDisk.add(entry);
       bytesOnDisk += segment.bytes();
@@ -308,6 +325,7 @@ final class KeyIndex {
 
   /** Gives back all its room on the disk. */
   void leaveTheDisk() {
+    inHeap.forEach(entry -> entry.segment.cancelMove());
     dropFromDisk(_ -> true);
   }
 

@@ -1,6 +1,7 @@
 package obligo.engine.settler;
 
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.Event;
@@ -55,11 +56,17 @@ final class SavedRows {
     startsAt = epochsAt + epochCount;
   }
 
-  /** Null if the scratch has no room. */
-  static @Nullable SavedRows save(Arrays arrays, Scratch scratch) {
+  /**
+   * Begins to save arrays that will change no more. Ask the result once: it waits for the end, and
+   * gives null if the scratch had no room.
+   */
+  static Supplier<@Nullable SavedRows> beginSaving(Arrays arrays, Scratch scratch) {
     long[] eventWords = {0};
-    Scratch.Words words = scratch.save(out -> eventWords[0] = write(arrays, out));
-    return words == null ? null : new SavedRows(words, eventWords[0], arrays);
+    Scratch.Saving saving = scratch.beginSaving(out -> eventWords[0] = write(arrays, out));
+    return () -> {
+      Scratch.Words words = saving.finish();
+      return words == null ? null : new SavedRows(words, eventWords[0], arrays);
+    };
   }
 
   /** Returns how many words the events took. */

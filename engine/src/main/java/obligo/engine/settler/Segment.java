@@ -79,6 +79,7 @@ final class Segment {
   /** Its arrays, once it {@link #isOnDisk}. One with no rows has none. */
   private @Nullable SavedRows saved;
 
+  private @Nullable Supplier<@Nullable SavedRows> saving;
   private boolean isOnDisk;
   private @Nullable SegmentFilter filter;
   private int filterBit;
@@ -125,7 +126,7 @@ final class Segment {
   }
 
   boolean hasRoomFor(int rows) {
-    return size + rows <= capacity && epochCount < 1 << EPOCH_BITS;
+    return saving == null && size + rows <= capacity && epochCount < 1 << EPOCH_BITS;
   }
 
   /** Whether another epoch like its others would not fit. */
@@ -137,9 +138,9 @@ final class Segment {
     return isOnDisk;
   }
 
-  /** Moves to the disk if there is room, and adds its keys to a filter if it is given one. */
-  boolean moveTo(Scratch scratch, Supplier<@Nullable SegmentFilter> filters) {
-    if (size > 0) {
+  /** Has its rows written to the disk while it is still searched in the heap. It grows no more. */
+  void prepareToMove(Scratch scratch) {
+    if (size > 0 && saving == null) {
       var arrays =
           new SavedRows.Arrays(
               size,
@@ -150,7 +151,29 @@ final class Segment {
               newestOfIndex,
               epochs.toLongArray(),
               starts.toIntArray());
-      SavedRows rows = SavedRows.save(arrays, scratch);
+      saving = SavedRows.beginSaving(arrays, scratch);
+    }
+  }
+
+  /** Gives back the room that {@link #prepareToMove} has taken. */
+  void cancelMove() {
+    SavedRows rows = finishSaving();
+    if (rows != null) {
+      rows.release();
+    }
+  }
+
+  private @Nullable SavedRows finishSaving() {
+    SavedRows rows = saving == null ? null : saving.get();
+    saving = null;
+    return rows;
+  }
+
+  /** Moves to the disk if there is room, and adds its keys to a filter if it is given one. */
+  boolean moveTo(Scratch scratch, Supplier<@Nullable SegmentFilter> filters) {
+    if (size > 0) {
+      prepareToMove(scratch);
+      SavedRows rows = finishSaving();
       if (rows == null) {
         return false;
       }
@@ -193,6 +216,7 @@ final class Segment {
   /** Notes that the index no longer has it. */
   void drop() {
     isDropped = true;
+    cancelMove();
     releaseIfOver();
   }
 

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import obligo.language.State;
 import obligo.language.StateStart;
@@ -138,7 +140,7 @@ public final class Settler implements Answerer {
     allowances = new Allowances(limits.tests());
     var digest = new KeyDigest(secret);
     filer = new Filer(node, digest);
-    Scratch scratch = content -> journal.isShortOfRoom() ? null : disk.save(content);
+    Scratch scratch = new SpareDisk(disk, journal);
     states = new NodeStates(journal, digest, pastEpochs > 0, scratch);
     if (checkpoint != null) {
       states.restore(checkpoint);
@@ -153,6 +155,19 @@ public final class Settler implements Answerer {
     distantScan = new Scan(this.journal, filer, index, newReplay());
     scans = List.of(recentScan, distantScan);
     followLimits();
+  }
+
+  /** The disk, while the journal has room enough. */
+  private record SpareDisk(Scratch disk, SavedEpochs journal) implements Scratch {
+    @Override
+    public @Nullable Words save(Consumer<LongConsumer> content) {
+      return journal.isShortOfRoom() ? null : disk.save(content);
+    }
+
+    @Override
+    public Saving beginSaving(Consumer<LongConsumer> content) {
+      return journal.isShortOfRoom() ? () -> null : disk.beginSaving(content);
+    }
   }
 
   private StateReplay newReplay() {
@@ -452,7 +467,7 @@ public final class Settler implements Answerer {
           segment != null && workDone() < limit && batch.unsent() < limits.matches();
           segment = nextSegment(batch)) {
         if (batch instanceof KeyedBatch) {
-          index.noteWindow(segment, Math.min(batch.lastEpoch(), live.through()));
+          index.noteWindow(segment, batch.rows.size(), Math.min(batch.lastEpoch(), live.through()));
         }
         workDone += batch.lookUp(segment, limits.matches());
       }

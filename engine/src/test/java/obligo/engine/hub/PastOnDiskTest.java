@@ -2,8 +2,11 @@ package obligo.engine.hub;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import obligo.engine.settler.Settler;
@@ -15,6 +18,8 @@ import obligo.model.Topology;
 import obligo.planner.Lookup;
 import obligo.planner.Plan;
 import obligo.state.MemoryScratch;
+import obligo.state.Scratch;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,8 +52,28 @@ class PastOnDiskTest {
   private final MemoryScratch disk = new MemoryScratch(Long.MAX_VALUE);
   private final SettlerLimits limits =
       new SettlerLimits(SHARE, 1 << 24, SHARE, 1 << 16, SettlerLimits.USUAL.tests());
+  private final List<Long> epochsOfSaving = new ArrayList<>();
+  private int savedInAStep;
   private final Settler settler =
-      new Settler(0, journal, TestCluster.SECRET, 0, null, () -> limits, disk);
+      new Settler(0, journal, TestCluster.SECRET, 0, null, () -> limits, new SlowDisk());
+
+  /** It takes the words of a save that has begun as late as it may. */
+  private final class SlowDisk implements Scratch {
+    @Override
+    public @Nullable Words save(Consumer<LongConsumer> content) {
+      savedInAStep++;
+      return disk.save(content);
+    }
+
+    @Override
+    public Saving beginSaving(Consumer<LongConsumer> content) {
+      long began = journal.next();
+      return () -> {
+        epochsOfSaving.add(journal.next() - began);
+        return disk.save(content);
+      };
+    }
+  }
 
   @ParameterizedTest
   @ValueSource(strings = {OF_KEYS, OF_FIELDS, OF_A_STATE})
@@ -91,6 +116,31 @@ class PastOnDiskTest {
     ask(lookup, IDS * 3, 0, EPOCHS - 1);
 
     assertThat(settler.workDone() - work).isLessThan(IDS * 3 * 55);
+  }
+
+  /** As an instance does that moves to the store. To file every key twice would cost far more. */
+  @Test
+  void oneKeyInALongWindowIsWorthNoFilters() {
+    Plan plan = plan(OF_KEYS, "");
+    settler.addPlan(plan);
+    runUntil(EPOCHS);
+
+    ask(plan.rule(1).lookups().getFirst(), 1, 0, EPOCHS - 1);
+
+    assertThat(disk.bytes()).isPositive();
+    assertThat(savedInAStep).isZero();
+  }
+
+  @Test
+  void aSegmentIsWrittenForSomeEpochsBeforeItLeavesTheHeap() {
+    Lookup lookup = learn(OF_FIELDS);
+    runUntil(700);
+
+    ask(lookup, IDS, 450, 699);
+
+    assertThat(journal.reads()).isEqualTo(700);
+    assertThat(epochsOfSaving).hasSizeGreaterThan(20);
+    assertThat(epochsOfSaving.stream().skip(1)).allMatch(epochs -> epochs > 0);
   }
 
   @Test

@@ -16,9 +16,15 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -58,6 +64,7 @@ public final class FileScratch implements Scratch, AutoCloseable {
   private final Path path;
   private final long reserveBytes;
   private final Set<Mapped> files = new HashSet<>();
+  private final Map<Lines, CompletableFuture<Void>> unfinished = new HashMap<>();
   private boolean hasWarned;
 
   /**
@@ -72,40 +79,64 @@ public final class FileScratch implements Scratch, AutoCloseable {
 
   @Override
   public @Nullable Words save(Consumer<LongConsumer> content) {
+    return begin(content, Runnable::run).finish();
+  }
+
+  @Override
+  public Saving beginSaving(Consumer<LongConsumer> content) {
+    return begin(content, Thread.ofPlatform().name("scratch writer").daemon()::start);
+  }
+
+  private Saving begin(Consumer<LongConsumer> content, Executor writer) {
     try {
       long free = path.toAbsolutePath().resolveSibling(".").toFile().getUsableSpace();
       if (free / 2 - reserveBytes <= ALL_BYTES.get() / 2 || ALL_FILES.get() >= MOST_FILES) {
         throw new IOException("it has too little room");
       }
-      return write(content);
-    } catch (IOException | UncheckedIOException e) {
-      if (!hasWarned) {
-        hasWarned = true;
-        LOG.warn(
-            "The disk of {} cannot take the index of the past, so verdicts may be late: {}",
-            path,
-            e.getMessage());
-      }
-      return null;
+      Files.deleteIfExists(path);
+      var lines =
+          new Lines(
+              FileChannel.open(
+                  path,
+                  Set.of(CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE),
+                  PosixFilePermissions.asFileAttribute(
+                      PosixFilePermissions.fromString("rw-------"))));
+      unfinished.put(lines, CompletableFuture.runAsync(() -> lines.write(content), writer));
+      return () -> finish(lines);
+    } catch (IOException e) {
+      warn(e);
+      return () -> null;
     }
   }
 
-  private Mapped write(Consumer<LongConsumer> content) throws IOException {
-    Files.deleteIfExists(path);
-    try (FileChannel file =
-        FileChannel.open(
-            path,
-            Set.of(CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE),
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
-      var lines = new Lines(file);
-      content.accept(lines);
-      lines.finish();
+  private @Nullable Words finish(Lines lines) {
+    try (FileChannel file = lines.file) {
+      Objects.requireNonNull(unfinished.remove(lines)).join();
       return new Mapped(file, lines.salt);
+    } catch (IOException e) {
+      warn(e);
+    } catch (CompletionException e) {
+      if (!(e.getCause() instanceof UncheckedIOException failed)) {
+        throw e.getCause() instanceof RuntimeException ofTheContent ? ofTheContent : e;
+      }
+      warn(failed);
+    }
+    return null;
+  }
+
+  private void warn(Exception cause) {
+    if (!hasWarned) {
+      hasWarned = true;
+      LOG.warn(
+          "The disk of {} cannot take the index of the past, so verdicts may be late: {}",
+          path,
+          cause.getMessage());
     }
   }
 
   @Override
   public void close() {
+    List.copyOf(unfinished.keySet()).forEach(this::finish);
     List.copyOf(files).forEach(Mapped::release);
   }
 
@@ -142,7 +173,8 @@ public final class FileScratch implements Scratch, AutoCloseable {
       }
     }
 
-    void finish() {
+    void write(Consumer<LongConsumer> content) {
+      content.accept(this);
       while (words > 0) {
         accept(0);
       }

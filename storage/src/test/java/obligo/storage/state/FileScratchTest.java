@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import obligo.state.Scratch;
 import org.junit.jupiter.api.Test;
@@ -28,6 +31,33 @@ class FileScratchTest {
       assertThat(LongStream.range(0, WORDS))
           .allMatch(at -> first.get(at) == (at == 700 ? 1 : 3 * at) && second.get(at) == -5 * at);
       assertThat(folder).isEmptyDirectory();
+    }
+  }
+
+  @Test
+  void aSaveThatHasBegunHoldsUpNoOther() {
+    try (var scratch = new FileScratch(folder.resolve("scratch"), 0)) {
+      var word = new CompletableFuture<Long>();
+      Scratch.Saving saving = scratch.beginSaving(out -> out.accept(word.join()));
+      Scratch.Words other = save(scratch, 3);
+      word.complete(7L);
+
+      assertThat(requireNonNull(saving.finish()).get(0)).isEqualTo(7);
+      assertThat(other.get(1)).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void aSaveThatFailsOnItsThreadGivesNoWords() {
+    try (var scratch = new FileScratch(folder.resolve("scratch"), 0)) {
+      Scratch.Saving saving =
+          scratch.beginSaving(
+              out -> {
+                out.accept(1);
+                throw new UncheckedIOException(new IOException("No space left on device"));
+              });
+
+      assertThat(saving.finish()).isNull();
     }
   }
 
