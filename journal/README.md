@@ -161,6 +161,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [The HTTP server, and what an idle process costs](process-footprint.md)
 - [Starting many small JVMs](many-small-jvms.md)
 - [Starting at the full rate](cold-start.md)
+- [A start without waste](a-start-without-waste.md)
 - [What a packet costs on the wire](link-bytes.md)
 - [Datagrams between monitors](datagrams.md)
 - [Lost last packets](lost-last-packets.md)

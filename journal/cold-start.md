@@ -154,7 +154,7 @@ Twelve machines of five cores, each as full as at full size, can.
 | all, 50 s | over 101 s | 100 s | 31 s | 45 s into the load |
 
 The first and last met their load before they served, so only the second shows a cold start alone. There the compilers took 12 of the 60 cores in the load's first 13 s.
-From the launch until the backlog had cleared, each took 125 s or more, which is about what the full rehearsal takes. **The work of compiling is the same whenever it is done, so the rehearsal stays as it was.**
+From the launch until the backlog had cleared, each took 125 s or more, which is about what the full rehearsal takes. **The work of compiling is the same whenever it is done, so the rehearsal stays as it was.** ([That was wrong](a-start-without-waste.md): most of a rehearsal is not compiling.)
 
 The floor is above the target. A plain start loads 10,000 classes, and took 6.5 s of processor time on a fast machine, a third of it for the rules. With no rehearsal, the slowest of these machines had its quiet processes listening after 38 s.
 Ten JVMs on a machine compile the same code ten times, and Java 25 cannot share that. A cache of compiled code, or several nodes in a process, would.
