@@ -17,7 +17,7 @@ import obligo.protocol.KeyDigest;
 final class Routes {
 
   /** A job with older instances has had them from elsewhere, where they have waited already. */
-  private static final int FRESH_EPOCHS = 2;
+  private static final int FRESH_EPOCHS = 1;
 
   private final Job job;
   private final OwnerContext owner;

@@ -14,9 +14,10 @@ import obligo.protocol.Peers;
  * asking     until those have replied, or for a fixed time answering the owners
  * </pre>
  *
- * <p>A node that is slow misses the round, and its news begins another. One that is known to be
- * late is not waited for at all. A <b>straggler</b> has missed a whole turn, and its news has no
- * time left for a round: its answers are passed on at once, and its obligations hardly wait.
+ * <p>A node that is slow misses the round, and its news begins another, or is passed on in the
+ * midst of one. One that is known to be late is not waited for at all. A <b>straggler</b> has
+ * missed a whole turn, and its news has no time left for a round: its answers are passed on at
+ * once, and its obligations hardly wait.
  */
 final class Rounds {
   /** A save, a link between sites and a busy node's work differ by about so much. */
@@ -62,8 +63,11 @@ final class Rounds {
   /** Whether a reply has missed its round, so that some owners have waited long enough. */
   private boolean hasLateReply;
 
-  /** Whether a reply came before this round asked, and so must not wait for its replies too. */
-  private boolean owesLateReply;
+  /** When such a reply is passed on, since it must not wait for the next round's replies too. */
+  private long passOnAtMs = NEVER;
+
+  /** The last round that such a reply broke into. An overloaded hub has them all the time. */
+  private long passedOnIn;
 
   /** If it is no later than this, a reply that has just come unawaited was prompt. */
   private long promptByMs = Long.MIN_VALUE;
@@ -83,7 +87,7 @@ final class Rounds {
    */
   Act advance(long timeMs, long newsAtMs, Peers peers) {
     nowMs = timeMs;
-    owesLateReply |= answerAtMs == NEVER && nowMs <= promptByMs;
+    hasLateReply |= nowMs <= promptByMs;
     promptByMs = Long.MIN_VALUE;
     boolean mustHurry = hasStraggler && nowMs >= nextStragglerMs && !isHurried();
     hasStraggler = false;
@@ -95,12 +99,16 @@ final class Rounds {
     }
     if (answerAtMs != NEVER) {
       boolean isOver = awaitedReplies == 0 || nowMs >= answerAtMs;
-      if (!isOver && !owesLateReply) {
+      if (hasLateReply && passedOnIn < number) {
+        passedOnIn = number;
+        passOnAtMs = Math.min(passOnAtMs, nowMs + HURRIED_MS);
+      }
+      if (!isOver && nowMs < passOnAtMs) {
         return Act.WAIT;
       }
       answerAtMs = isOver ? NEVER : answerAtMs;
       hasLateReply = false;
-      owesLateReply = false;
+      passOnAtMs = NEVER;
       return Act.ANSWER;
     }
     boolean isMoreComing = peers.isMoreComing();
@@ -113,7 +121,7 @@ final class Rounds {
     if (askAtMs != NEVER && (isHurried() || hasLateReply)) {
       askAtMs = Math.min(askAtMs, nowMs + HURRIED_MS);
       askByMs = askAtMs;
-      owesLateReply |= hasLateReply && !isHurried();
+      passOnAtMs = hasLateReply && !isHurried() ? Math.min(passOnAtMs, askAtMs) : passOnAtMs;
       hasLateReply = false;
     }
     if (askAtMs != NEVER && nowMs < askAtMs && peers.haveAllSpokenSince(sinceMs)) {
@@ -137,7 +145,7 @@ final class Rounds {
   /** When to advance again, after being told to wait, if nothing arrives. */
   long dueMs(long newsAtMs) {
     return answerAtMs != NEVER
-        ? answerAtMs
+        ? Math.min(answerAtMs, passOnAtMs)
         : askAtMs == NEVER ? newsAtMs : nowMs < askAtMs ? askAtMs : askByMs;
   }
 
@@ -146,7 +154,7 @@ final class Rounds {
     long round = number;
     awaitedReplies++;
     return () -> {
-      boolean isInTime = round == number && answerAtMs != NEVER;
+      boolean isInTime = isAsking(round);
       awaitedReplies -= isInTime ? 1 : 0;
       hasLateReply |= !isInTime;
     };
@@ -155,7 +163,12 @@ final class Rounds {
   /** The same for a reply that the round does not wait for, but that may come at once. */
   Runnable allowReply() {
     long byMs = nowMs + PROMPT_MS;
-    return () -> promptByMs = Math.max(promptByMs, byMs);
+    long round = number;
+    return () -> promptByMs = isAsking(round) ? promptByMs : Math.max(promptByMs, byMs);
+  }
+
+  private boolean isAsking(long round) {
+    return round == number && answerAtMs != NEVER;
   }
 
   /** Notes an answer that owners have waited for since an earlier round. */

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import obligo.engine.parallel.Parallelism;
 import obligo.engine.parallel.Workers;
 import obligo.language.Trigger;
@@ -21,7 +22,6 @@ import obligo.protocol.Answerer;
 import obligo.protocol.Answers;
 import obligo.protocol.Channel;
 import obligo.protocol.Coverage;
-import obligo.protocol.Feed;
 import obligo.protocol.Fingerprints;
 import obligo.protocol.Frame;
 import obligo.protocol.Lasting;
@@ -81,26 +81,6 @@ public final class Sessions implements Peers {
     void enclose(int peer, Consumer<byte[]> logMessages);
   }
 
-  /** News that no verdict waits for leaves within so long. */
-  private static final int UNAWAITED_MS = 2_000;
-
-  /** A cancellation decides nothing, so it waits this long for a packet to ride on. */
-  private static final int CANCEL_WAIT_MS = 300;
-
-  /** Between two nodes, a frame waits no longer than this for its {@linkplain Turns turn}. */
-  private static final int ROUND_MS = 130;
-
-  /** Silence starts no further step, so even an urgent batch is told it only every third epoch. */
-  private static final int URGENT_SILENCE_MS = 220;
-
-  private static final int URGENT_SILENCE_EPOCHS = 3;
-
-  /** The answer to a {@linkplain Obligations#isSpare spare} batch waits so long for more. */
-  private static final int SPARE_ANSWER_MS = 420;
-
-  /** More than this is a backlog, which gains nothing by waiting for company. */
-  private static final int MOST_DEFERRED_ROWS = 50_000;
-
   /** A batch that a settler had no room for is asked again after so long. */
   private static final int HANDED_BACK_MS = 300;
 
@@ -109,12 +89,6 @@ public final class Sessions implements Peers {
 
   /** A backlog comes in bursts, which are less than this apart. */
   private static final int BACKLOG_MS = 3_000;
-
-  /** A relayed batch waits so long for those of other hubs, which may be in other sites. */
-  private static final int RELAYED_ASK_MS = 22;
-
-  /** A relayed answer waits so long for those of other nodes. */
-  private static final int RELAYED_ANSWER_MS = 15;
 
   /** A hub that has relayed within two turns is expected to do so in the next round. */
   private static final int LATELY_MS = 450;
@@ -152,12 +126,12 @@ public final class Sessions implements Peers {
 
   private final SilentHubs silentHubs;
   private final Turns turns;
+  private final Pacing pacing;
   private final ThinFlows flows;
   private final Reasking reasking;
   private final HeldCalls heldCalls = new HeldCalls();
   private Parallelism parallelism = new Parallelism(Workers.NONE);
   private int undecodedBytes;
-  private boolean areEndsAwaited;
   private boolean hasUnread;
   private long falseMatches;
   private long matchesHeard;
@@ -186,6 +160,7 @@ public final class Sessions implements Peers {
     silentHubs = new SilentHubs(layout);
     reasking = new Reasking(host.rowsAskedAgainAtOnce());
     transport = new Transport(layout, self, wire, new Streams());
+    pacing = new Pacing(layout, self, turns, transport, this::with);
   }
 
   /** Learns that of a version of the rules, which makes obligations cheaper to send. */
@@ -278,7 +253,7 @@ public final class Sessions implements Peers {
 
   /** Sends what is due, and returns when to take the next step. */
   public long flush() {
-    long turnMs = turns.release(nowMs, this::release);
+    long turnMs = pacing.releaseTurns(nowMs);
     if (parallelism.isOn()) {
       parallelism.forEach(
           Arrays.stream(sessions).filter(Objects::nonNull).filter(Session::canWriteAsks).toList(),
@@ -293,13 +268,6 @@ public final class Sessions implements Peers {
     return toSelf.isEmpty() && !hasUnread ? Math.min(dueMs, reasking.dueMs()) : nowMs;
   }
 
-  private void release(int hub) {
-    if (with(hub).release()) {
-      turns.sendBy(hub, nowMs + CANCEL_WAIT_MS);
-    }
-    transport.sendBy(hub, nowMs);
-  }
-
   /** While it is hasty, this node has a turn in every epoch, for up to twice the packets. */
   public void setHasty(boolean isHasty) {
     turns.setHasty(isHasty);
@@ -308,27 +276,23 @@ public final class Sessions implements Peers {
   /** Notes that this node has dealt with all epochs before one, which may give it its turn. */
   public void reach(long epoch) {
     turns.reach(epoch, nowMs, node -> transport.sendBy(node, nowMs));
-    var _ = turns.release(nowMs, this::release);
+    var _ = pacing.releaseTurns(nowMs);
   }
 
   /** From a version with a rule that no event triggers, hubs must hear at once of ended epochs. */
   public void addPlan(Plan plan) {
-    areEndsAwaited |=
-        plan.ruleSet().rules().stream()
-            .anyMatch(rule -> !(rule.trigger() instanceof Trigger.OnEvent));
+    if (plan.ruleSet().rules().stream()
+        .anyMatch(it -> !(it.trigger() instanceof Trigger.OnEvent))) {
+      IntStream hubs = IntStream.range(layout.nodes(), layout.participants());
+      pacing.awaitEnds(hubs.filter(hub -> hub != self && sessions[hub] != null).toArray(), nowMs);
+    }
   }
 
   public void notify(int peer, Notice notice) {
-    if (notice instanceof Notice.Ended ended
-        && !ended.anyClosed()
-        && !areEndsAwaited
-        && peer != self) {
-      with(peer).channel.write(notice);
-      transport.sendBy(peer, nowMs + UNAWAITED_MS);
+    if (peer == self) {
+      toSelf.add(notice);
     } else {
-      // The watermarks that a hub relays for an ended epoch follow at once.
-      int atAHubMs = notice instanceof Notice.Ended && areHubs(peer) ? RELAYED_ANSWER_MS : 0;
-      send(peer, notice, layout.isHub(self) ? atAHubMs : Turns.LONGEST_WAIT_MS);
+      pacing.send(peer, notice, nowMs);
     }
   }
 
@@ -388,7 +352,7 @@ public final class Sessions implements Peers {
       flows.count(batch, nowMs);
       meter.asked(batch);
     }
-    return send(open(participant, batch, listener), waitMs(participant, batch));
+    return send(open(participant, batch, listener), pacing.ofBatch(participant, batch));
   }
 
   /** A thin flow goes through its node's own hub, unless the node writes to this one anyway. */
@@ -408,20 +372,15 @@ public final class Sessions implements Peers {
 
   @Override
   public int relayWaitMs() {
-    return relayedAtMs > nowMs - LATELY_MS ? RELAYED_ASK_MS + RELAYED_ANSWER_MS : 0;
+    return relayedAtMs > nowMs - LATELY_MS ? Pacing.RELAYED_ASK_MS + Pacing.RELAYED_ANSWER_MS : 0;
   }
 
   private OutgoingBatch open(int peer, Obligations batch, Listener listener) {
-    boolean isOfARouter = layout.isHub(peer) && !areHubs(peer);
+    boolean isOfARouter = layout.isHub(peer) && !pacing.areHubs(peer);
     var asked =
         new OutgoingBatch(nextBatch[peer]++, peer, isOfARouter, batch, listener, turns.present());
     outgoing.put(keyOf(peer, asked.id()), asked);
     return asked;
-  }
-
-  /** Whether this monitor and a peer are two hubs, which ask each other only to relay. */
-  private boolean areHubs(int peer) {
-    return peer != self && layout.isHub(peer) && layout.isHub(self);
   }
 
   private Inquiry send(OutgoingBatch asked, int waitMs) {
@@ -463,7 +422,7 @@ public final class Sessions implements Peers {
     } else if (!asked.hasLeft) {
       with(asked.peer).withdraw(asked);
     } else {
-      send(asked.peer, new Frame.Cancel(asked.id()), CANCEL_WAIT_MS);
+      send(asked.peer, new Frame.Cancel(asked.id()), Pacing.CANCEL_WAIT_MS);
       if (asked.peer != self && !layout.isHub(asked.peer)) {
         with(asked.peer).witnesses.noteCancelled(asked.id(), asked.sent(), nowMs);
       }
@@ -555,15 +514,6 @@ public final class Sessions implements Peers {
     return batch * sessions.length + peer;
   }
 
-  private int waitMs(int peer, Obligations batch) {
-    if (areHubs(peer)) {
-      return RELAYED_ANSWER_MS;
-    }
-    return batch.isUrgent() || layout.isHub(self)
-        ? 0
-        : layout.isHub(peer) ? Turns.LONGEST_WAIT_MS : ROUND_MS;
-  }
-
   public void send(int peer, Frame frame) {
     send(peer, frame, 0);
   }
@@ -578,26 +528,10 @@ public final class Sessions implements Peers {
 
   /** Sends an answer. {@code told} is how far the batch's last went, or null if it is the first. */
   void answer(Session session, IncomingBatch batch, Answers answers, @Nullable Coverage told) {
-    boolean isAwaited =
-        (layout.isHub(session.peer) && !layout.isHub(self))
-            ? told == null || (!batch.isFollowing() && told.through() < turns.lastEpoch())
-            : told == null && batch.isOverdue();
-    boolean mayRest =
-        told != null
-            && batch.waitMs == 0
-            && !layout.isHub(self)
-            && !layout.isHub(session.peer)
-            && answers.matches().size() == 0
-            && answers.gaps().isEmpty()
-            && !batch.hasSentAhead();
-    // All members speak in the same epochs, so their keeper has one news for its owners.
-    boolean isInTurn =
-        Feed.isFeed(batch.obligations) && answers.coverage().through() % URGENT_SILENCE_EPOCHS == 0;
-    int usualMs = isAwaited ? 0 : mayRest && !isInTurn ? URGENT_SILENCE_MS : batch.waitMs;
-    int waitMs = batch.obligations.isSpare() && told != null ? SPARE_ANSWER_MS : usualMs;
     if (session.peer == self) {
       toSelf.add(new Frame.Answer(batch.id, answers));
     } else {
+      int waitMs = pacing.ofAnswer(session.peer, batch, answers, told);
       sendWithin(session.peer, waitMs, answers.matches().size(), own -> own.answer(batch, answers));
     }
   }
@@ -622,7 +556,7 @@ public final class Sessions implements Peers {
       } else if (session.peer == sessions.self) {
         sessions.toSelf.add(new Frame.Watermark(through));
       } else {
-        int waitMs = sessions.layout.isHub(session.peer) ? Turns.LONGEST_WAIT_MS : ROUND_MS;
+        int waitMs = sessions.pacing.forATurn(session.peer);
         sessions.sendWithin(session.peer, waitMs, 0, own -> own.watermark = through);
       }
       return true;
@@ -646,22 +580,9 @@ public final class Sessions implements Peers {
         });
   }
 
-  private boolean takesTurnsWith(int peer) {
-    return layout.isHub(peer) && !layout.isHub(self) && !turns.areOver();
-  }
-
   /** Has a frame with so many rows leave within this time. */
   private void sendWithin(int peer, int waitMs, int rows, Consumer<Session> writing) {
-    if (waitMs > 0 && takesTurnsWith(peer)) {
-      boolean isBulk = with(peer).defer(writing, rows) > MOST_DEFERRED_ROWS;
-      turns.sendBy(peer, isBulk ? nowMs : nowMs + waitMs);
-    } else {
-      writing.accept(with(peer));
-      transport.sendBy(peer, nowMs + (turns.areOver() ? 0 : waitMs));
-      if (waitMs == ROUND_MS) {
-        turns.sendInTurn(peer, rows);
-      }
-    }
+    pacing.sendWithin(peer, waitMs, rows, nowMs, writing);
   }
 
   /** Acts on each message of a peer whose keys are known. */
@@ -793,18 +714,18 @@ public final class Sessions implements Peers {
   private void accept(int peer, Frame.Ask ask) {
     int[] nodes = ask.obligations().nodes();
     boolean isForThis =
-        areHubs(peer)
+        pacing.areHubs(peer)
             ? isAboutOwnNode(ask.obligations())
             : layout.isHub(self) ? nodes.length > 0 : nodes.length == 1 && nodes[0] == self;
-    var reply = new IncomingBatch(this, with(peer), ask, waitMs(peer, ask.obligations()));
+    var reply = new IncomingBatch(this, with(peer), ask, pacing.ofBatch(peer, ask.obligations()));
     if (!isForThis || with(peer).incoming.putIfAbsent(ask.batch(), reply) != null) {
       throw new BadInput("A batch of obligations is repeated, or is about another place");
     }
-    if (areHubs(peer)) {
+    if (pacing.areHubs(peer)) {
       var relayed = new RelayedBatch(reply);
       OutgoingBatch asked = open(nodes[0], ask.obligations(), relayed);
       asked.answeredThrough = ask.answeredThrough();
-      relayed.begin(send(asked, RELAYED_ASK_MS));
+      relayed.begin(send(asked, Pacing.RELAYED_ASK_MS));
       return;
     } else if (!layout.isHub(self) && !layout.isHub(peer)) {
       flows.countAskedBy(peer, ask.obligations());
@@ -864,7 +785,7 @@ public final class Sessions implements Peers {
       List<OutgoingBatch> open =
           outgoing.values().stream().filter(each -> each.peer == peer).toList();
       open.forEach(batch -> batch.hasLeft = false);
-      if (takesTurnsWith(peer)) {
+      if (pacing.takesTurnsWith(peer)) {
         with(peer).askAgain(open);
         turns.sendBy(peer, nowMs);
       } else {

@@ -78,6 +78,25 @@ class RoundsTest {
     assertThat(advance(155)).isEqualTo(Act.WAIT);
   }
 
+  @Test
+  void aReplyThatComesInTheMidstOfTheNextRoundBreaksIntoThatOnce() {
+    assertThat(advance(Rounds.GATHER_MS)).isEqualTo(Act.ASK);
+    Runnable first = agenda.rounds().awaitReply();
+    Runnable second = agenda.rounds().awaitReply();
+    long nextMs = Rounds.GATHER_MS + Rounds.REPLY_MS;
+    assertThat(advance(nextMs)).isEqualTo(Act.ANSWER);
+    assertThat(advance(nextMs)).isEqualTo(Act.ASK);
+    var _ = agenda.rounds().awaitReply();
+
+    first.run();
+    assertThat(advance(nextMs + 5)).isEqualTo(Act.WAIT);
+    assertThat(advance(nextMs + 15)).isEqualTo(Act.ANSWER);
+
+    second.run();
+    assertThat(advance(nextMs + 20)).isEqualTo(Act.WAIT);
+    assertThat(advance(nextMs + 40)).isEqualTo(Act.WAIT);
+  }
+
   private Act advance(long nowMs) {
     return agenda.rounds().advance(nowMs, 0, NOBODY);
   }

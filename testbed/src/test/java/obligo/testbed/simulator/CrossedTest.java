@@ -28,6 +28,13 @@ class CrossedTest {
     assertThat(run(seed).violations()).isEmpty();
   }
 
+  /** In each, an obligation or an answer paid the same wait twice. */
+  @ParameterizedTest
+  @ValueSource(longs = {1285, 81003788, 81016642, 93004157, 93007209, 93007534, 93013639})
+  void aSeedThatWasLateIsOnTime(long seed) {
+    assertThat(run(seed).violations()).isEmpty();
+  }
+
   @Test
   @KnownBug(value = "full router", fails = "NO_VERDICT_WAITS_FOR_THE_CLOSE", race = true)
   void questionsThatARouterHadNoRoomForAreAnsweredWhileTheLedgersPause() {
