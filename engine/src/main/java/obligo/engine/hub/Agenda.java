@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import obligo.model.Epochs;
 import obligo.model.Prefetch;
+import obligo.protocol.Gap;
 import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
 import obligo.protocol.Question;
@@ -90,6 +91,11 @@ final class Agenda {
   private final List<RoutedBatch> awake = new ArrayList<>();
   private final Map<Lane, Forwarding> unsent = new LinkedHashMap<>();
   private final Rounds rounds = new Rounds();
+  private final Closes closes = new Closes();
+
+  /** The epochs that members of fed groups have passed, since batches were last answered. */
+  private final EpochRanges passed = new EpochRanges();
+
   private final LateList behind = new LateList();
   private long dueMs = Long.MAX_VALUE;
   private final Present present = new Present();
@@ -100,7 +106,6 @@ final class Agenda {
 
   private int answered;
   private int endedOfOpen;
-  private boolean haveFeedsMoved;
   private long overloadedUntilMs = Long.MIN_VALUE;
   private long workDone;
   private long looks;
@@ -190,22 +195,34 @@ final class Agenda {
     return batchBytes;
   }
 
-  /** Notes that a group has published gaps, which every open batch then looks for. */
+  /** Notes that a group has published gaps, which the batches of their epochs then look for. */
   void noteGaps(Group group) {
     withGaps.add(group);
+    group.gaps().forEach(gap -> notePassed(gap.from() - 1, Epochs.FOREVER));
   }
 
-  /**
-   * Has those readers of a group answered whose silence may be due. Null stands for all batches.
-   */
-  void noteMove(@Nullable RoutedBatch @Nullable [] readers) {
-    haveFeedsMoved |= readers == null;
-    for (int i = 0; readers != null && i < readers.length; i++) {
-      RoutedBatch reader = readers[i];
-      looks++;
-      if (reader != null) {
-        listIfDue(reader, present.newest());
-      }
+  void noteClose(Gap close) {
+    if (closes.add(close)) {
+      notePassed(close.from() - 1, Epochs.FOREVER);
+      dueMs = Long.MIN_VALUE;
+    }
+  }
+
+  Closes closes() {
+    return closes;
+  }
+
+  /** Has the batches answered for which some epoch after one, and through another, may be due. */
+  void notePassed(long before, long through) {
+    if (before < through) {
+      passed.add(before + 1, through, EpochRanges.Visitor.NONE);
+    }
+  }
+
+  /** Has a batch answered in this round, if silence may call for that. */
+  void listIfDue(RoutedBatch batch) {
+    if (batch.mayBeDue(present.newest())) {
+      list(batch);
     }
   }
 
@@ -311,12 +328,15 @@ final class Agenda {
 
   private void beginAnswers(long nowMs) {
     publish(nowMs);
-    if (haveFeedsMoved || !withGaps.isEmpty()) {
-      long horizon = withGaps.isEmpty() ? present.newest() : Epochs.FOREVER;
+    if (!passed.isEmpty()) {
       looks += open.size();
-      open.forEach(batch -> listIfDue(batch, horizon));
+      for (RoutedBatch batch : open) {
+        if (batch.mayBeDue(passed) && !batch.hasEnded()) {
+          list(batch);
+        }
+      }
+      passed.clear();
     }
-    haveFeedsMoved = false;
     ofThisRound = List.copyOf(awake);
     answered = 0;
     awake.clear();
@@ -336,12 +356,6 @@ final class Agenda {
       }
     }
     dueMs = nextMs;
-  }
-
-  private void listIfDue(RoutedBatch batch, long horizon) {
-    if (batch.mayBeDue(horizon) && !batch.hasEnded()) {
-      list(batch);
-    }
   }
 
   private static void prefetch(List<RoutedBatch> batches) {

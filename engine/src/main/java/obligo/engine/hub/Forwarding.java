@@ -65,6 +65,7 @@ final class Forwarding {
   private final Agenda.Era era;
   private final int kind;
   private final List<RoutedBatch> unsent = new ArrayList<>();
+  private final List<Reader> readers = new ArrayList<>();
   private final List<Peers.Inquiry> inquiries = new ArrayList<>();
   private @Nullable RoutedBatch[] batches = {};
   private long[] orders = {};
@@ -90,6 +91,7 @@ final class Forwarding {
       reader = new Reader(open++);
       batch.readers[kind] = reader;
       unsent.add(batch);
+      readers.add(reader);
     }
     agenda.charge(PARTS_AN_ORDER);
     orders = LongArrays.grow(orders, end + WIDTH);
@@ -122,7 +124,7 @@ final class Forwarding {
     long[] firstEpochs =
         IntStream.of(members).mapToLong(node -> byNode[node].finish().firstEpoch()).toArray();
     var group = new Group(agenda, members, firstEpochs);
-    group.setOnlyReaders(batches);
+    group.setOwnReaders(this::wake);
     for (int member = 0; member < members.length; member++) {
       int node = members[member];
       byNode[node].enrol(group, member, agenda.expectReply(node, firstEpochs[member]));
@@ -134,8 +136,18 @@ final class Forwarding {
       batch.readers[kind] = null;
     }
     // A member that never answers must be urged by its readers.
-    agenda.noteMove(batches);
+    wake(null);
     unsent.clear();
+  }
+
+  private void wake(@Nullable BitSet nodes) {
+    for (int i = 0; (nodes == null || !nodes.isEmpty()) && i < batches.length; i++) {
+      RoutedBatch batch = batches[i];
+      agenda.chargeLooks(1);
+      if (batch != null && (nodes == null || nodes.intersects(readers.get(i).nodes))) {
+        agenda.listIfDue(batch);
+      }
+    }
   }
 
   /** One batch's rows are read together, since most have left the cache by now. */

@@ -1,50 +1,37 @@
 package obligo.engine.hub;
 
-import java.util.Comparator;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.function.Consumer;
 import obligo.protocol.Gap;
 
 /** The gaps of several nodes. Those of one node that touch are joined. */
 final class GapSet {
-  private static final Comparator<Gap> ORDER =
-      Comparator.comparingInt(Gap::node).thenComparingLong(Gap::to);
-
-  private final NavigableSet<Gap> gaps = new TreeSet<>(ORDER);
+  private final Int2ObjectMap<EpochRanges> byNode = new Int2ObjectLinkedOpenHashMap<>(2);
+  private long lastEpoch = -1;
 
   /** Adds a gap, and gives the parts of it that are new. */
   void add(Gap gap, Consumer<Gap> fresh) {
-    int node = gap.node();
-    long from = gap.from();
-    long to = gap.to();
-    long unseen = gap.from();
-    for (var later = gaps.tailSet(new Gap(node, 0, from - 1), true).iterator(); later.hasNext(); ) {
-      Gap known = later.next();
-      if (known.node() != node || known.from() > gap.to() + 1) {
-        break;
-      }
-      if (known.from() > unseen) {
-        fresh.accept(new Gap(node, unseen, known.from() - 1));
-      }
-      unseen = known.to() + 1;
-      from = Math.min(from, known.from());
-      to = Math.max(to, known.to());
-      later.remove();
-    }
-    if (unseen <= gap.to()) {
-      fresh.accept(new Gap(node, unseen, gap.to()));
-    }
-    gaps.add(new Gap(node, from, to));
+    lastEpoch = Math.max(lastEpoch, gap.to());
+    byNode
+        .computeIfAbsent(gap.node(), _ -> new EpochRanges())
+        .add(gap.from(), gap.to(), (from, to) -> fresh.accept(new Gap(gap.node(), from, to)));
+  }
+
+  /** No gap has a later one. */
+  long lastEpoch() {
+    return lastEpoch;
   }
 
   void forEach(Consumer<Gap> visitor) {
-    if (!gaps.isEmpty()) {
-      gaps.forEach(visitor);
+    for (var own : byNode.int2ObjectEntrySet()) {
+      int node = own.getIntKey();
+      own.getValue().forEach((from, to) -> visitor.accept(new Gap(node, from, to)));
     }
   }
 
   void forgetBefore(long epoch) {
-    gaps.removeIf(gap -> gap.to() < epoch);
+    byNode.values().forEach(own -> own.forgetBefore(epoch));
+    byNode.values().removeIf(EpochRanges::isEmpty);
   }
 }

@@ -2,6 +2,7 @@ package obligo.engine.hub;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import obligo.model.Epochs;
 import obligo.protocol.Answers;
@@ -15,6 +16,12 @@ import org.jspecify.annotations.Nullable;
  * so members may speak while they are being answered.
  */
 final class Group {
+  /** The few batches that read a group which is not fed. */
+  interface OwnReaders {
+    /** Has those answered that ask any of these nodes. Null stands for all. */
+    void wake(@Nullable BitSet nodes);
+  }
+
   /** How soon it notices that members which held it back have fallen silent. */
   private static final long LOOK_AGAIN_MS = 200;
 
@@ -35,10 +42,12 @@ final class Group {
 
   private int readers;
   private boolean isAwake;
-  private boolean hasNewLead;
+
+  /** Its lead before members raised it, if they have since it last published. */
+  private long leadBefore = Epochs.FOREVER;
 
   /** Null for a feed. Nearly all batches read those, so to list them would cost more. */
-  private @Nullable RoutedBatch @Nullable [] onlyReaders;
+  private @Nullable OwnReaders ownReaders;
 
   /** Each member is asked about the epochs from its own first one on. */
   Group(Agenda agenda, int[] members, long[] firstEpochs) {
@@ -52,7 +61,7 @@ final class Group {
   /** The last epoch that a node's answer tells of. A close tells of its first one. */
   static long reachOf(Answers answers) {
     for (Gap gap : answers.gaps()) {
-      if (gap.to() >= Epochs.FOREVER) {
+      if (Closes.isClose(gap)) {
         return gap.from();
       }
     }
@@ -87,9 +96,9 @@ final class Group {
     return laggards.commonOf(leg, through);
   }
 
-  /** See {@link MergedCoverage#publishedOf}. */
-  long throughOf(int node) {
-    return coverage.publishedOf(node);
+  /** See {@link MergedCoverage#unended}. */
+  BitSet unended() {
+    return coverage.unended();
   }
 
   /** Those that this round has published. Every reader takes them in it. */
@@ -106,9 +115,9 @@ final class Group {
     hasGaps = false;
   }
 
-  /** No other batch will read it. One that needs no more leaves an empty place. */
-  void setOnlyReaders(@Nullable RoutedBatch[] batches) {
-    onlyReaders = batches;
+  /** No other batch will read it. */
+  void setOwnReaders(OwnReaders own) {
+    ownReaders = own;
   }
 
   void addReader() {
@@ -132,14 +141,18 @@ final class Group {
   }
 
   void add(Gap gap) {
-    unpublishedGaps.add(gap);
-    wake();
+    if (Closes.isClose(gap)) {
+      agenda.noteClose(gap);
+    } else {
+      unpublishedGaps.add(gap);
+      wake();
+    }
   }
 
   /** See {@link MergedCoverage#advance}. */
   void advance(int member, long through, long telling) {
     coverage.advance(member, through, telling);
-    hasNewLead |= coverage.lead() > lead;
+    leadBefore = coverage.lead() > lead ? Math.min(leadBefore, lead) : leadBefore;
     lead = coverage.lead();
     wake();
   }
@@ -175,9 +188,9 @@ final class Group {
   /** Brings gaps and coverage up to date, and returns when to be called again. */
   long publish(long nowMs, long present) {
     isAwake = false;
-    boolean hasMoved = coverage.publish(nowMs, present) || hasNewLead;
-    hasNewLead = false;
-    Laggards before = laggards;
+    Coverage before = coverage.published();
+    Laggards lateBefore = laggards;
+    coverage.publish(nowMs, present);
     through = coverage.published().through();
     if (coverage.takeStragglers(Laggards.MOST_NAMED)) {
       agenda.noteOverload(nowMs);
@@ -186,15 +199,56 @@ final class Group {
         Laggards.of(
             coverage.published().late(), node -> agenda.isMoving(node, nowMs), agenda.mostNamed());
     agenda.charge(late().size() / Agenda.LATE_NODES_A_PART);
+    BitSet ended = coverage.publishEnds();
+    if (hasReaders() && ownReaders == null) {
+      notePassedEpochs(before, lateBefore, ended);
+    } else if (hasReaders() && ownReaders != null) {
+      ownReaders.wake(movedNodes(before, lateBefore, ended));
+    }
+    leadBefore = Epochs.FOREVER;
     if (!unpublishedGaps.isEmpty()) {
       gaps.addAll(unpublishedGaps);
       unpublishedGaps.clear();
       hasGaps = true;
       agenda.noteGaps(this);
-    } else if (hasReaders() && (hasMoved || !laggards.equals(before))) {
-      agenda.noteMove(onlyReaders);
     }
     return Math.min(
         coverage.deadlineMs(), laggards.areMany() ? nowMs + LOOK_AGAIN_MS : Long.MAX_VALUE);
+  }
+
+  /** For readers that ask all members. One that is not named moves only with the common epoch. */
+  private void notePassedEpochs(Coverage before, Laggards lateBefore, BitSet ended) {
+    long commonBefore = lateBefore.commonOfAll(before.through());
+    agenda.notePassed(commonBefore, laggards.commonOfAll(through));
+    agenda.notePassed(leadBefore, lead);
+    agenda.notePassed(ended.isEmpty() ? Epochs.FOREVER : before.least(), Epochs.FOREVER);
+    coverage
+        .published()
+        .forEachFormerlyLate(
+            before.late(),
+            (was, epoch) -> agenda.notePassed(was.through(), Math.min(epoch, commonBefore)));
+  }
+
+  /** The nodes whose readers may have got further, or null for all. */
+  private @Nullable BitSet movedNodes(Coverage before, Laggards lateBefore, BitSet ended) {
+    boolean isCapped = laggards.areMany() || lateBefore.areMany();
+    if (through > before.through()
+        || lead > leadBefore
+        || (isCapped && laggards.mostNamed() > lateBefore.mostNamed())) {
+      return null;
+    }
+    var moved = new BitSet();
+    if (isCapped) {
+      // Those that have fallen silent are named now.
+      lateBefore.moving().forEach(each -> moved.set(each.node()));
+      laggards.moving().forEach(each -> moved.clear(each.node()));
+    }
+    moved.or(ended);
+    coverage
+        .published()
+        .forEachFormerlyLate(
+            before.late(),
+            (was, epoch) -> moved.set(was.node(), moved.get(was.node()) || epoch > was.through()));
+    return moved;
   }
 }

@@ -51,6 +51,11 @@ record Laggards(List<Coverage.Late> all, List<Coverage.Late> moving, int mostNam
     return areMany() ? epochOf(moving, leg, mostNamed, common) : common;
   }
 
+  /** The same for a leg that asks all members. */
+  long commonOfAll(long common) {
+    return areMany() ? moving.get(mostNamed).through() : common;
+  }
+
   /** The epoch of the leg's node that comes after so many others of the leg. */
   private static long epochOf(List<Coverage.Late> some, Legs.Leg leg, int rank, long otherwise) {
     int passed = 0;

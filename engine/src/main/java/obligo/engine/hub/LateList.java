@@ -31,6 +31,9 @@ final class LateList {
     List<Coverage.Late> late = new ArrayList<>(before.size());
     int next = 0;
     for (int node = nodes.nextSetBit(0); node >= 0; node = nodes.nextSetBit(node + 1)) {
+      while (next < before.size() && before.get(next).node() < node) {
+        next++;
+      }
       Coverage.Late was =
           next < before.size() && before.get(next).node() == node ? before.get(next++) : null;
       long epoch = Math.max(epochs[node], was == null ? told.through() : was.through());

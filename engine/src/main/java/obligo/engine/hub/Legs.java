@@ -1,7 +1,7 @@
 package obligo.engine.hub;
 
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import obligo.model.Epochs;
@@ -79,6 +79,10 @@ final class Legs {
     return taken;
   }
 
+  boolean isEmpty() {
+    return size == 0;
+  }
+
   void releaseAll() {
     while (size > 0) {
       release(size - 1);
@@ -120,25 +124,29 @@ final class Legs {
   }
 
   /**
-   * The same, with each of these nodes listed that has more to say. Only so can a coverage tell
-   * that a closed node has answered for all time.
+   * The same, with each node listed that has more to say. Only so can a coverage tell that a closed
+   * node has answered for all time.
    */
-  Coverage coverageByNode(Coverage told, int[] nodes) {
-    List<Coverage.Late> late = new ArrayList<>();
-    looks += (long) nodes.length * (1 + size);
-    for (int node : nodes) {
-      long least = Epochs.FOREVER;
-      for (int leg = 0; leg < size; leg++) {
+  Coverage coverageByNode(Coverage told, LateList behind) {
+    Coverage usual = coverage(Coverage.NOTHING, behind);
+    var listed = new BitSet();
+    for (int leg = 0; leg < size; leg++) {
+      var others = (BitSet) groups[leg].unended().clone();
+      others.andNot(listed);
+      for (int node = others.nextSetBit(0); node >= 0; node = others.nextSetBit(node + 1)) {
+        looks++;
         if (legs[leg].asks(node)) {
-          least = Math.min(least, covered(leg, groups[leg].throughOf(node)));
+          listed.set(node);
+          behind.add(node, usual.through());
         }
       }
-      least = Math.max(least, told.leastAt(new int[] {node}));
-      if (least < Epochs.FOREVER) {
-        late.add(new Coverage.Late(node, least));
+    }
+    for (Coverage.Late late : usual.late()) {
+      if (listed.get(late.node())) {
+        behind.add(late.node(), late.through());
       }
     }
-    return new Coverage(Epochs.FOREVER, late);
+    return new Coverage(Epochs.FOREVER, behind.take(told, Epochs.FOREVER));
   }
 
   private List<Coverage.Late> late(Coverage told, long least, long through, LateList behind) {

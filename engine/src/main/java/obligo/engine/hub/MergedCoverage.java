@@ -3,8 +3,6 @@ package obligo.engine.hub;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import obligo.model.Epochs;
 import obligo.protocol.Coverage;
@@ -26,9 +24,6 @@ final class MergedCoverage {
   /** Members lie side by side in arrays. */
   private static final int MEMBERS_A_LOOK = 8;
 
-  private static final Comparator<Coverage.Late> BY_NODE =
-      Comparator.comparingInt(Coverage.Late::node);
-
   private final int[] members;
   private final long[] reached;
 
@@ -38,8 +33,10 @@ final class MergedCoverage {
   /** Members whose last advance left them late. */
   private final BitSet stragglers = new BitSet();
 
-  /** The nodes that are published to have more to say. */
   private final BitSet unended = new BitSet();
+
+  /** Those of them that have ended since. */
+  private final BitSet ending = new BitSet(0);
 
   private final Agenda agenda;
   private Coverage published;
@@ -52,7 +49,6 @@ final class MergedCoverage {
   private long lead;
 
   private boolean hasChanged;
-  private boolean hasEnds;
   private long deadlineMs = Long.MAX_VALUE;
   private long leadAtDeadline;
 
@@ -93,19 +89,22 @@ final class MergedCoverage {
       hasChanged |= reached[member] < common || awaited == 0;
       reached[member] = through;
       stragglers.set(member, through < common);
-      hasEnds |= through == Epochs.FOREVER;
+      ending.set(members[member], through == Epochs.FOREVER);
       lead = Math.max(lead, telling);
     }
   }
 
-  /** How far a node is published to have answered. One that is no member has nothing to say. */
-  long publishedOf(int node) {
-    return unended.get(node) ? publishedOfMember(node) : Epochs.FOREVER;
+  /** The nodes that are published to have more to say. Do not change it. */
+  BitSet unended() {
+    return unended;
   }
 
-  private long publishedOfMember(int node) {
-    int late = Collections.binarySearch(published.late(), new Coverage.Late(node, 0), BY_NODE);
-    return late < 0 ? published.through() : published.late().get(late).through();
+  /** Publishes which nodes have ended since the last call, and returns them. */
+  BitSet publishEnds() {
+    var ended = (BitSet) ending.clone();
+    unended.andNot(ending);
+    ending.clear();
+    return ended;
   }
 
   /** Whether more than so many members have got further and stayed late, since it last said so. */
@@ -134,17 +133,11 @@ final class MergedCoverage {
   }
 
   /**
-   * Brings what is published up to date, if it is time to. True if that has changed.
+   * Brings what is published up to date, if it is time to.
    *
    * @param horizon no member is late for want of an epoch after this, which no node has reached
    */
-  boolean publish(long nowMs, long horizon) {
-    Coverage before = published;
-    boolean hadEnds = hasEnds;
-    for (int member = 0; hadEnds && member < members.length; member++) {
-      unended.set(members[member], reached[member] < Epochs.FOREVER);
-    }
-    hasEnds = false;
+  void publish(long nowMs, long horizon) {
     long present = Math.min(lead, horizon);
     boolean isOverdue = nowMs >= deadlineMs;
     if (isOverdue) {
@@ -163,7 +156,6 @@ final class MergedCoverage {
       deadlineMs = nowMs + PATIENCE_MS + (isEarly ? EPOCH_MS : 0);
       leadAtDeadline = present;
     }
-    return hadEnds || !published.equals(before);
   }
 
   private long leastAwaited() {

@@ -135,7 +135,7 @@ final class Rendezvous implements Legs.Leg {
     if (fed == null || from < Math.max(first, fed.group.first())) {
       return false;
     }
-    if (!batch.equals(lastReader)) {
+    if (from <= gaps.lastEpoch() && !batch.equals(lastReader)) {
       lastReader = batch;
       gaps.forEach(batch::add);
     }
@@ -207,7 +207,10 @@ final class Rendezvous implements Legs.Leg {
     public void answered(Answers fed) {
       store.take(fed.matches());
       for (Gap gap : fed.gaps()) {
-        gaps.add(gap, _ -> {});
+        if (!Closes.isClose(gap)) {
+          gaps.add(gap, _ -> {});
+          lastReader = null;
+        }
         ownGroups.forEach(group -> group.add(gap));
       }
       advance(fed.coverage().through(), Group.reachOf(fed), fed.matches().size());

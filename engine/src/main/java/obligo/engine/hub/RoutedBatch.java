@@ -1,7 +1,6 @@
 package obligo.engine.hub;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.util.Arrays;
 import java.util.List;
 import obligo.model.Epochs;
 import obligo.protocol.Answerer.Reply;
@@ -28,6 +27,8 @@ final class RoutedBatch {
 
   private final Obligations rows;
   private final Reply reply;
+  private final Closes closes;
+  private final long lastEpoch;
 
   private final DueEpochs dueEpochs;
   private final Legs legs = new Legs();
@@ -52,7 +53,9 @@ final class RoutedBatch {
   private boolean isAwake;
   private boolean ended;
 
-  RoutedBatch(Obligations rows, Reply reply) {
+  RoutedBatch(Obligations rows, Reply reply, Closes closes) {
+    this.closes = closes;
+    lastEpoch = rows.lastEpoch();
     this.rows = rows;
     this.reply = reply;
     satisfied = new long[Math.ceilDiv(rows.size(), Long.SIZE)];
@@ -167,17 +170,22 @@ final class RoutedBatch {
     return due <= horizon || (gaps != null && gaps.hasClosedNode());
   }
 
+  /** Whether silence may call for an answer, now that some nodes have passed these epochs. */
+  boolean mayBeDue(EpochRanges passed) {
+    return passed.reaches(due, lastEpoch);
+  }
+
   /** Takes a gap, of which another leg may have told all or some. */
   void add(Gap gap) {
     gapsTaken++;
-    boolean isOutside =
-        gap.to() < rows.firstEpoch()
-            || (gap.from() > rows.lastEpoch() && gap.to() < Epochs.FOREVER);
-    if (isOutside || Arrays.binarySearch(rows.nodes(), gap.node()) < 0) {
-      return;
+    if (BatchGaps.concerns(rows, gap)) {
+      gaps().add(gap);
     }
-    gaps = gaps == null ? new BatchGaps(rows) : gaps;
-    gaps.add(gap);
+  }
+
+  private BatchGaps gaps() {
+    gaps = gaps == null ? new BatchGaps(rows, closes) : gaps;
+    return gaps;
   }
 
   /** Sends its matches, with the coverage of its last answer. */
@@ -206,9 +214,12 @@ final class RoutedBatch {
     if (unsatisfied == 0) {
       legs.releaseAll();
     }
+    if (closes.firstEpoch() <= lastEpoch && !closes.all().isEmpty()) {
+      gapsTaken += gaps().readCloses();
+    }
     Coverage coverage =
-        gaps != null && gaps.hasClosedPlace()
-            ? legs.coverageByNode(told, rows.nodes())
+        gaps != null && !legs.isEmpty() && gaps.hasClosedPlace()
+            ? legs.coverageByNode(told, behind)
             : legs.coverage(told, behind);
     ended = coverage.least() == Epochs.FOREVER;
     if (ended) {

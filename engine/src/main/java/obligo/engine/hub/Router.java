@@ -236,7 +236,7 @@ public final class Router implements Answerer {
   }
 
   private void route(Obligations rows, Reply reply) {
-    var batch = new RoutedBatch(rows, reply);
+    var batch = new RoutedBatch(rows, reply, agenda.closes());
     reply.onCancel(() -> agenda.drop(batch));
     agenda.add(batch);
     agenda.charge((long) Agenda.PARTS * rows.size());
