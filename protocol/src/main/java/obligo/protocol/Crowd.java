@@ -53,12 +53,14 @@ public record Crowd(int events, int states) {
     return bits < Long.SIZE ? bits : 0;
   }
 
-  /** A lasting window must begin in a {@code recent} epoch, since stores need whole keys. */
+  /**
+   * A lasting window must begin in a {@code recent} epoch, since stores need whole keys. The key of
+   * a feed is no hash.
+   */
   static boolean mayShorten(Obligations batch, int row, long recent) {
-    return batch.to(row) - batch.from(row) < MOST_EPOCHS
-        || (batch.to(row) - batch.from(row) >= LASTING_EPOCHS
-            && batch.from(row) >= recent
-            && !batch.questionOf(row).isFeed());
+    long epochs = batch.to(row) - batch.from(row);
+    return (epochs < MOST_EPOCHS || (epochs >= LASTING_EPOCHS && batch.from(row) >= recent))
+        && !batch.questionOf(row).isFeed();
   }
 
   private static int bitsFor(long count) {

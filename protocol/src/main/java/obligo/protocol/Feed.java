@@ -69,12 +69,17 @@ public record Feed(
 
   /** The batch that asks these nodes for it, from an epoch on. */
   public Obligations toBatch(int[] nodes, long from) {
+    return toBatch(nodes, from, Epochs.FOREVER);
+  }
+
+  /** The same through an epoch. Its last answer may have rows of some later ones too. */
+  public Obligations toBatch(int[] nodes, long from, long to) {
     var batch = new Obligations(nodes);
     for (Query query : queries) {
       var _ = batch.number(new Question(query.name(), Need.NODES, true));
     }
     long key = partition | (namesBusyKeys ? NAMES_BUSY_KEYS : 0) | (long) filter << FILTER_SHIFT;
-    var _ = batch.add(0, key, partitions, Values.NONE, from, Epochs.FOREVER);
+    var _ = batch.add(0, key, partitions, Values.NONE, from, to);
     return batch;
   }
 

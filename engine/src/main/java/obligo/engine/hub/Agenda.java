@@ -82,8 +82,11 @@ final class Agenda {
 
   static final int LATE_NODES_A_PART = 2;
 
-  /** So many looks at a leg, a member or an open batch take one part. */
+  /** So many looks at a leg or a late member take one part. */
   static final int LOOKS_A_PART = 4;
+
+  /** To pass over so many members or open batches in a row counts as one look. */
+  static final int NEIGHBOURS_A_LOOK = 8;
 
   private final Set<Group> groups = new LinkedHashSet<>();
   private final List<Group> withGaps = new ArrayList<>();
@@ -329,7 +332,7 @@ final class Agenda {
   private void beginAnswers(long nowMs) {
     publish(nowMs);
     if (!passed.isEmpty()) {
-      looks += open.size();
+      looks += open.size() / NEIGHBOURS_A_LOOK;
       for (RoutedBatch batch : open) {
         if (batch.mayBeDue(passed) && !batch.hasEnded()) {
           list(batch);

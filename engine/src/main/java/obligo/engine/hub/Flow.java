@@ -1,16 +1,12 @@
 package obligo.engine.hub;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import obligo.model.Epochs;
 import obligo.planner.Query;
 import obligo.protocol.Feed;
-import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It forwards until that has wasted as much as a rendezvous would cost to start, by a {@link
  * FeedSample}, and gives a rendezvous up if it costs twice what forwarding would. Obligations that
- * are older than the rendezvous count in the same way: a few are forwarded, and a backlog has the
- * members feed its epochs once. Every route gives the same answers.
+ * are older than the rendezvous count in the same way, unless they are late: those go to {@link
+ * PastFeeds}. Every route gives the same answers.
  *
  * <p>If a state's feed costs too much, it samples one that {@linkplain Feed#namesBusyKeys names
  * busy keys}. That is not the first choice, since a busy key is often the one that most obligations
@@ -55,7 +51,7 @@ final class Flow {
 
   private final long longestPast;
   private final long keptEpochs;
-  private final Function<Feed, Rendezvous> opener;
+  private final PastFeeds past;
 
   /** These take no new obligations, and close when theirs have ended. */
   private final List<Rendezvous> retired = new ArrayList<>();
@@ -84,19 +80,36 @@ final class Flow {
   /** An epoch, and what the current rendezvous had been fed by then. */
   private record Trial(long start, long rowsFed, long epochsFed) {}
 
-  Flow(Agenda agenda, Peers peers, FeedCatalogue.Entry entry, Function<Feed, Rendezvous> opener) {
+  /** The epoch in which the trial ends. */
+  private long judgeAt;
+
+  /** The newest epoch as of the last round. */
+  private long tendedAt;
+
+  /** Whether the rendezvous has served a late row since then. */
+  private boolean hasServedLate;
+
+  /** Whether the last rendezvous has had to forget epochs for want of room. */
+  private boolean isCramped;
+
+  Flow(Agenda agenda, Peers peers, FeedCatalogue.Entry entry) {
     this.agenda = agenda;
     this.peers = peers;
     feed = entry.feed;
     longestPast = entry.longestPast;
     keptEpochs = entry.keptEpochs;
-    this.opener = opener;
+    past = new PastFeeds(agenda, this::open, retired::add);
+  }
+
+  private Rendezvous open(long lastEpoch) {
+    return new Rendezvous(peers, agenda, feed, lastEpoch);
   }
 
   /** Gives a row to the rendezvous, if that serves its place and its window already. */
   boolean offer(RoutedBatch batch, int row, Members place, boolean readsFields) {
     boolean isTaken = current != null && current.offer(batch, row, place, readsFields);
     saved += isTaken ? place.nodes.length : 0;
+    hasServedLate |= isTaken && batch.rows().from(row) < tendedAt - longestPast - TRIAL_EPOCHS;
     return isTaken;
   }
 
@@ -104,43 +117,97 @@ final class Flow {
     if (current != null) {
       current.join();
     }
+    past.join();
     retired.forEach(Rendezvous::join);
   }
 
-  /** Gives these rows of a batch, which have one place, to a rendezvous, or has them forwarded. */
-  void route(RoutedBatch batch, IntList ofFlow, Members place, boolean readsFields) {
+  /** Gives a search to a rendezvous, or has it forwarded. One that is late may wait for that. */
+  void route(Search search, long nowMs) {
     // Nodes may have had nothing to say for a while, and a window may begin far in the future.
     long newest = agenda.newestEpoch();
-    long asked = Math.max(present, firstEpoch(batch.rows(), ofFlow));
+    long asked = Math.max(present, search.firstEpoch());
     present = newest < 0 ? asked : Math.clamp(asked, newest, newest + 2 * TRIAL_EPOCHS);
-    IntList rest = offer(batch, ofFlow, place, readsFields, present - LATE_EPOCHS);
-    if (!rest.isEmpty() && isWorthFeeding(batch.rows(), rest)) {
-      retire();
-      current = opener.apply(feed);
-      trial = new Trial(present, 0, 0);
-      saved = 0;
-      rest = offer(batch, rest, place, readsFields, 0);
+    Search rest = offer(search, present - LATE_EPOCHS);
+    if (rest.isEmpty()) {
+      return;
     }
-    rest.forEach(row -> agenda.forward(batch, row));
+    IntStream.of(rest.place().nodes).forEach(members::set);
+    if (suitsAPass(rest)) {
+      past.add(rest, nowMs);
+      serveWaiting(nowMs);
+      return;
+    } else if (isWorthFeeding(rest)) {
+      retire();
+      current = open(Epochs.FOREVER);
+      beginTrial(current, present);
+      rest = offer(rest, 0);
+    }
+    rest.forward(agenda);
   }
 
+  /** If there is no rendezvous, one that could keep these epochs will serve later ones too. */
+  private boolean suitsAPass(Search search) {
+    long from = search.firstEpoch();
+    boolean isLate =
+        search.batch().rows().isOverdue()
+            || from < agenda.newestEpoch() - longestPast - SPARE_EPOCHS;
+    return isLate
+        && Math.min(search.lastEpoch(), present) - from <= LATE_EPOCHS
+        && (current != null || isCramped || present - from >= keptEpochs);
+  }
+
+  /** Gives routes to searches that have waited for one. */
+  void serveWaiting(long nowMs) {
+    if (past.isAnyWaiting()) {
+      long newest = Math.max(present, agenda.newestEpoch());
+      past.serve(nowMs, newest, current == null ? newest : current.firstEpoch(), rowsAnEpoch());
+    }
+  }
+
+  /** The heap that the rendezvous takes for what has been fed. */
   long bytes() {
     return current == null ? 0 : current.bytes();
   }
 
-  /** Joins what has been fed, keeps at most so many bytes of it, and ends what does not pay. */
-  void tend(long mostBytes) {
+  PastFeeds past() {
+    return past;
+  }
+
+  /**
+   * Has the rendezvous forget what is old. It follows a join.
+   *
+   * @param lateEpochs it keeps nothing for owners that are later than this
+   */
+  void trim(long lateEpochs, long mostBytes) {
+    if (current != null) {
+      long kept = Math.min(keptEpochs, longestPast + 2 * SPARE_EPOCHS + lateEpochs);
+      current.trim(agenda.newestEpoch() - kept, mostBytes);
+      isCramped = current.isCramped();
+    }
+  }
+
+  /**
+   * Joins what has been fed, and ends what does not pay.
+   *
+   * @param isQueued whether a backlog is queued at the router
+   */
+  void tend(boolean isQueued) {
     long newest = agenda.newestEpoch();
+    boolean hasLeapt = newest - Math.max(tendedAt, trial.start) > TRIAL_EPOCHS / 2;
+    boolean mayWait = judgeAt - trial.start < Math.min(keptEpochs, LATE_EPOCHS);
+    if ((isQueued || hasServedLate || hasLeapt) && mayWait) {
+      // Obligations of these epochs are yet to come, and the keys serve them while they are kept.
+      judgeAt = Math.max(judgeAt, newest + TRIAL_EPOCHS);
+    }
+    tendedAt = newest;
+    hasServedLate = false;
     join();
     if (sample != null && sample.isReady(newest)) {
       takeSample(sample, newest);
       sample = null;
     }
-    if (current != null) {
-      current.trim(newest - keptEpochs, mostBytes);
-      if (newest - trial.start >= TRIAL_EPOCHS) {
-        judge(current, newest);
-      }
+    if (current != null && newest >= judgeAt) {
+      judge(current, newest);
     }
     if (current == null && sample == null && newest >= tryNamingAt) {
       tryNamingAt = Epochs.FOREVER;
@@ -160,31 +227,34 @@ final class Flow {
    *
    * @param earliest no new member is made to feed an earlier epoch
    */
-  private IntList offer(
-      RoutedBatch batch, IntList offered, Members place, boolean readsFields, long earliest) {
+  private Search offer(Search search, long earliest) {
     if (current == null) {
-      return offered;
+      return search;
     }
-    Obligations rows = batch.rows();
-    long from = firstEpoch(rows, offered);
+    long from = search.firstEpoch();
     // New feeds begin earlier than need be, since obligations that read further back will follow.
     long margin = SPARE_EPOCHS + Math.min(Math.max(longestPast, present - from), LATE_EPOCHS);
     long start = Math.max(earliest, Math.min(from, present) - margin);
-    current.include(place, Math.max(0, start));
-    IntList rest = new IntArrayList(offered);
-    rest.removeIf(row -> offer(batch, row, place, readsFields));
+    current.include(search.place(), Math.max(0, start));
+    Search rest = search.offerTo(current);
+    saved += search.copies() - rest.copies();
     return rest;
   }
 
-  private boolean isWorthFeeding(Obligations rows, IntList unserved) {
-    int[] place = rows.nodesOf(unserved.getInt(0));
-    IntStream.of(place).forEach(members::set);
+  /** What all members would feed together, by estimate. */
+  private double rowsAnEpoch() {
+    return (Double.isNaN(feedRate) ? 1 : Math.max(1, feedRate)) * members.cardinality();
+  }
+
+  private boolean isWorthFeeding(Search search) {
     boolean isGuess = Double.isNaN(feedRate);
-    double rate = (isGuess ? 1 : Math.max(1, feedRate)) * members.cardinality();
+    double rate = rowsAnEpoch();
     wasted = Math.max(0, wasted - rate * (double) Math.max(0, present - wastedAt));
     wastedAt = present;
-    wasted += (double) unserved.size() * place.length;
-    long age = Math.max(0, present - firstEpoch(rows, unserved));
+    long age = Math.max(0, present - search.firstEpoch());
+    // A thin flow is judged by its bytes, and a backlog by the router's time.
+    boolean isBacklog = age > longestPast + TRIAL_EPOCHS;
+    wasted += (double) search.copies() * (isBacklog ? PastFeeds.PRICE_OF_A_COPY : 1);
     if (wasted < rate * (double) (START_EPOCHS + age) || (current != null && current.isCramped())) {
       return false;
     } else if (isGuess && wasted < rate * (double) (FLOOD_ROWS + age)) {
@@ -221,7 +291,12 @@ final class Flow {
     if (feedRate * rendezvous.feeders() * (double) (newest - trial.start) > 2.0 * (double) saved) {
       retire();
     }
-    trial = new Trial(newest, rendezvous.rowsFed(), rendezvous.epochsFed());
+    beginTrial(rendezvous, newest);
+  }
+
+  private void beginTrial(Rendezvous rendezvous, long epoch) {
+    trial = new Trial(epoch, rendezvous.rowsFed(), rendezvous.epochsFed());
+    judgeAt = epoch + TRIAL_EPOCHS;
     saved = 0;
   }
 
@@ -231,13 +306,5 @@ final class Flow {
     }
     current = null;
     wasted = 0;
-  }
-
-  private static long firstEpoch(Obligations rows, IntList some) {
-    long first = Long.MAX_VALUE;
-    for (int i = 0; i < some.size(); i++) {
-      first = Math.min(first, rows.from(some.getInt(i)));
-    }
-    return first;
   }
 }

@@ -21,9 +21,6 @@ final class MergedCoverage {
 
   private static final long EPOCH_MS = 100;
 
-  /** Members lie side by side in arrays. */
-  private static final int MEMBERS_A_LOOK = 8;
-
   private final int[] members;
   private final long[] reached;
 
@@ -169,7 +166,7 @@ final class MergedCoverage {
   }
 
   private Coverage merge(long present, long horizon) {
-    agenda.chargeLooks(members.length / MEMBERS_A_LOOK);
+    agenda.chargeLooks(members.length / Agenda.NEIGHBOURS_A_LOOK);
     long least = leastAwaited();
     // Members that have ended must not make all the others late for ever.
     common =

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import obligo.model.Epochs;
+import obligo.planner.Query;
 import obligo.protocol.Answers;
 import obligo.protocol.Coverage;
 import obligo.protocol.Feed;
@@ -53,6 +54,7 @@ final class Rendezvous implements Legs.Leg {
   private final Agenda agenda;
   private final Peers peers;
   private final Feed feed;
+  private final long lastEpoch;
   private final Map<Integer, Feeder> feeders = new LinkedHashMap<>();
 
   /** By the number of their members. */
@@ -62,18 +64,25 @@ final class Rendezvous implements Legs.Leg {
   private final GapSet gaps = new GapSet();
   private @Nullable RoutedBatch lastReader;
   private long first;
+  private long latestStart;
   private long sweepFrom = Long.MIN_VALUE;
   private long epochsFed;
   private long rowsFed;
+  private long rowsToBegin;
 
   private int readers;
   private boolean isCramped;
 
-  Rendezvous(Peers peers, Agenda agenda, Feed feed, Store store) {
+  /** Members feed it through {@code lastEpoch}, which may be {@link Epochs#FOREVER}. */
+  Rendezvous(Peers peers, Agenda agenda, Feed feed, long lastEpoch) {
+    this.lastEpoch = lastEpoch;
     this.peers = peers;
     this.agenda = agenda;
     this.feed = feed;
-    this.store = store;
+    store =
+        feed.queries().getFirst() instanceof Query.Events
+            ? new FedEvents(agenda)
+            : new FedStates(agenda);
   }
 
   /** Has the members that feed nothing yet do so, from this epoch on. */
@@ -102,6 +111,11 @@ final class Rendezvous implements Legs.Leg {
     return isCramped;
   }
 
+  /** It has all that its members have had from this epoch on. */
+  long firstEpoch() {
+    return Math.max(first, latestStart);
+  }
+
   long bytes() {
     return store.bytes();
   }
@@ -115,9 +129,26 @@ final class Rendezvous implements Legs.Leg {
     return epochsFed;
   }
 
+  /** The same without those after one. */
+  long epochsFedThrough(long epoch) {
+    return feeders.values().stream()
+        .mapToLong(each -> Math.max(0, Math.min(each.through, epoch) - each.from + 1))
+        .sum();
+  }
+
+  boolean haveMostReached(long epoch) {
+    return 2 * feeders.values().stream().filter(each -> each.through >= epoch).count()
+        > feeders.size();
+  }
+
   /** What feeding has cost so far, in rows. An answer with none costs about as much as one. */
   long rowsFed() {
     return rowsFed;
+  }
+
+  /** Those of them that told of each member's first epoch. */
+  long rowsToBegin() {
+    return rowsToBegin;
   }
 
   boolean isIdle() {
@@ -132,7 +163,9 @@ final class Rendezvous implements Legs.Leg {
   boolean offer(RoutedBatch batch, int row, Members members, boolean readsFields) {
     FedGroup fed = members.number < groups.length ? groups[members.number] : null;
     long from = batch.rows().from(row);
-    if (fed == null || from < Math.max(first, fed.group.first())) {
+    if (fed == null
+        || batch.rows().to(row) > lastEpoch
+        || from < Math.max(first, fed.group.first())) {
       return false;
     }
     if (from <= gaps.lastEpoch() && !batch.equals(lastReader)) {
@@ -169,7 +202,7 @@ final class Rendezvous implements Legs.Leg {
       watches.sweepIfAnyIsLate();
     }
     long kept = store.trim(keepFrom, mostBytes);
-    isCramped |= kept > Math.max(0, keepFrom);
+    isCramped |= kept > Math.max(first, keepFrom);
     if (kept > first) {
       first = kept;
       gaps.forgetBefore(first);
@@ -192,9 +225,10 @@ final class Rendezvous implements Legs.Leg {
     Feeder(int node, long from) {
       this.node = node;
       this.from = from;
+      latestStart = Math.max(latestStart, from);
       through = from - 1;
       reach = through;
-      inquiry = peers.ask(node, feed.toBatch(new int[] {node}, from), this);
+      inquiry = peers.ask(node, feed.toBatch(new int[] {node}, from, lastEpoch), this);
     }
 
     void enrol(Group group, int member) {
@@ -206,6 +240,9 @@ final class Rendezvous implements Legs.Leg {
     @Override
     public void answered(Answers fed) {
       store.take(fed.matches());
+      for (int at = 0; through < from && at < fed.matches().size(); at++) {
+        rowsToBegin += fed.matches().epoch(at) <= from ? 1 : 0;
+      }
       for (Gap gap : fed.gaps()) {
         if (!Closes.isClose(gap)) {
           gaps.add(gap, _ -> {});
@@ -228,9 +265,10 @@ final class Rendezvous implements Legs.Leg {
         agenda.noteProgressFrom(through);
       }
       rowsFed += Math.max(1, rows);
-      epochsFed += reached - reach;
+      epochsFed -= reach;
       through = covered;
-      reach = reached;
+      reach = Math.min(reached, lastEpoch);
+      epochsFed += reach;
       agenda.noteEpoch(node, reach);
       for (int i = 0; i < ownGroups.size(); i++) {
         ownGroups.get(i).advance(places.getInt(i), through, reach);

@@ -49,6 +49,9 @@ final class RoutedBatch {
   private long due;
   private long gapsTaken;
 
+  /** How many of its searches wait for a route. It is covered nowhere while any does. */
+  private int unrouted;
+
   private boolean owesAReceipt;
   private boolean isAwake;
   private boolean ended;
@@ -142,6 +145,15 @@ final class RoutedBatch {
     return legs;
   }
 
+  /** Notes that some rows have no route yet. It is an error once it has been answered. */
+  void holdAnswers() {
+    unrouted++;
+  }
+
+  void releaseAnswers() {
+    unrouted--;
+  }
+
   /** How many its last answer named. */
   int lateNodes() {
     return told.late().size();
@@ -208,7 +220,9 @@ final class RoutedBatch {
       return true;
     }
     legs.follow(this::add);
-    if (!reply.hasCredit()) {
+    if (unrouted > 0) {
+      return true;
+    } else if (!reply.hasCredit()) {
       return false;
     }
     if (unsatisfied == 0) {

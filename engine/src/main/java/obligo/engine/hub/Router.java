@@ -1,23 +1,13 @@
 package obligo.engine.hub;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import obligo.planner.Plan;
-import obligo.planner.Query;
 import obligo.protocol.Answerer;
 import obligo.protocol.Answers;
 import obligo.protocol.Coverage;
-import obligo.protocol.Feed;
-import obligo.protocol.KeyDigest;
 import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
-import obligo.protocol.Question;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Answers obligations about groups, and thin flows of them about single nodes. Each {@link Flow} is
@@ -35,32 +25,24 @@ public final class Router implements Answerer {
   /** A batch whose windows all began so long ago is of a backlog, or of a state store. */
   private static final int OLD_EPOCHS = 64;
 
-  /** The time is looked at after so small a part of a step's budget. */
+  /** How soon it notices that the members have fallen silent for which searches wait. */
+  private static final int LOOK_AGAIN_MS = 250;
+
+  /** A round routes the backlog in passing, for so small a part of a step's work. */
   private static final int PARTS_OF_A_STEP = 8;
 
-  /** Rows of a batch that no rendezvous serves yet, and that are routed together. */
-  private record Route(Flow flow, Members place, boolean readsFields) {}
-
-  /** How a question about a group is answered. */
-  private record Way(Flow flow, boolean readsFields) {}
-
   private final Peers peers;
-  private final int partition;
-  private final int partitions;
   private final Supplier<HubLimits> room;
   private final FeedCatalogue feeds;
   private final Agenda agenda = new Agenda(Agenda.CHEAP_NAMES);
   private final Arrivals arrivals = new Arrivals();
 
-  /** Batches about instances that are late already. New ones do not wait behind them. */
+  /** Batches about instances that are many seconds late. New ones do not wait behind them. */
   private final Arrivals backlog = new Arrivals();
 
   private final BacklogShare share = new BacklogShare();
 
-  private final Map<FeedCatalogue.Entry, Flow> flowsByFeed = new LinkedHashMap<>();
-
-  private final Map<Question, Way> ways = new Object2ObjectOpenHashMap<>();
-  private final Members.Directory places = new Members.Directory();
+  private final Flows flows;
   private HubLimits limits;
 
   /** The first step that found the oldest of the arrivals. */
@@ -70,6 +52,7 @@ public final class Router implements Answerer {
   private int leftInRound;
 
   private long routingSinceMs;
+  private long stepMs;
 
   /** Whether the backlog is more than a round has routed in passing. */
   private boolean isBehind;
@@ -82,12 +65,11 @@ public final class Router implements Answerer {
   /** The same, with a bound on the heap that it takes to keep what members have fed. */
   public Router(Peers peers, int partition, int partitions, Supplier<HubLimits> room) {
     this.peers = peers;
-    this.partition = partition;
-    this.partitions = partitions;
     this.room = room;
     limits = room.get();
     agenda.setMostMatches(limits.matches());
     feeds = new FeedCatalogue(partition, partitions);
+    flows = new Flows(agenda, peers, feeds, partition, partitions);
   }
 
   /** Learns a version of the rules. Obligations of versions that it lacks are forwarded. */
@@ -113,8 +95,7 @@ public final class Router implements Answerer {
 
   private boolean isOld(Obligations batch) {
     long oldBefore = agenda.newestEpoch() - OLD_EPOCHS;
-    return batch.isOverdue()
-        || IntStream.range(0, batch.size()).allMatch(row -> batch.from(row) < oldBefore);
+    return IntStream.range(0, batch.size()).allMatch(row -> batch.from(row) < oldBefore);
   }
 
   /** Whether a batch, such as that of a feed, serves a rule with several steps. */
@@ -132,19 +113,25 @@ public final class Router implements Answerer {
         arrivals.size() == leftInRound && (isBehind || backlog.isEmpty())
             ? Long.MAX_VALUE
             : Math.min(arrivedAtMs, nowMs);
-    share.beginStep(nowMs);
+    stepMs = nowMs;
+    share.beginStep(nowMs, budget);
+    if (!agenda.isAnswering()) {
+      flows.serveWaiting(nowMs);
+    }
     long before = workDone();
     long dueMs =
         share.isOwed() && !agenda.isAnswering() ? Long.MAX_VALUE : stepRound(nowMs, budget);
     if (!isBehind) {
-      return dueMs;
+      return flows.isAnyWaiting() ? Math.min(dueMs, nowMs + LOOK_AGAIN_MS) : dueMs;
     }
     // A step serves either the round or the backlog, so the next one's time tells whose it was.
     boolean isTheBacklogs = dueMs > nowMs && workDone() == before;
     if (isTheBacklogs) {
-      routeBacklog(budget);
+      routeBacklog(share.work());
     }
-    share.endStep(isTheBacklogs, isBehind);
+    if (isBehind) {
+      share.endStep(isTheBacklogs);
+    }
     return nowMs;
   }
 
@@ -201,15 +188,11 @@ public final class Router implements Answerer {
     return arrivedAtMs == Long.MAX_VALUE ? agenda.dueMs() : arrivedAtMs;
   }
 
-  /** If they are too large together, the largest gives way. */
   private void tendFlows() {
     limits = room.get();
     agenda.setMostMatches(limits.matches());
-    long fedBytes = limits.fedBytes();
-    long excess = flowsByFeed.values().stream().mapToLong(Flow::bytes).sum() - fedBytes;
-    long largest = flowsByFeed.values().stream().mapToLong(Flow::bytes).max().orElse(0);
-    long mostBytes = excess > 0 ? Math.max(largest / 2, largest - excess) : fedBytes;
-    flowsByFeed.values().forEach(flow -> flow.tend(mostBytes));
+    boolean isQueued = backlog.bytes() > RoutedBatch.ROW_BYTES * share.work() / PARTS_OF_A_STEP;
+    flows.tend(limits.fedBytes(), isQueued, stepMs);
   }
 
   /** The nodes are asked only after the round's last arrival, so that each gets one packet. */
@@ -218,20 +201,20 @@ public final class Router implements Answerer {
       arrivals.routeNext(this::route);
     }
     if (leftInRound > 0) {
-      flowsByFeed.values().forEach(Flow::join);
+      flows.join();
     } else {
-      routeBacklog(budget);
+      routeBacklog(share.work() / PARTS_OF_A_STEP);
       agenda.askNodes(peers);
     }
   }
 
   /** What it forwards leaves with the next round. */
-  private void routeBacklog(int budget) {
-    long enough = workDone() + budget / PARTS_OF_A_STEP;
+  private void routeBacklog(long budget) {
+    long enough = workDone() + budget;
     while (workDone() <= enough && !backlog.isEmpty()) {
       backlog.routeNext(this::route);
     }
-    flowsByFeed.values().forEach(Flow::join);
+    flows.join();
     isBehind = !backlog.isEmpty();
   }
 
@@ -240,49 +223,6 @@ public final class Router implements Answerer {
     reply.onCancel(() -> agenda.drop(batch));
     agenda.add(batch);
     agenda.charge((long) Agenda.PARTS * rows.size());
-    Map<Route, IntList> unserved = new LinkedHashMap<>();
-    for (int row = 0; row < rows.size(); row++) {
-      int[] nodes = rows.nodesOf(row);
-      agenda.countSearched(nodes.length > 1 ? 1 : 0);
-      boolean mayBeFed =
-          nodes.length > 1 && KeyDigest.partition(rows.keyHigh(row), partitions) == partition;
-      Way way = mayBeFed ? wayOf(rows.questionOf(row)) : null;
-      if (way == null) {
-        agenda.forward(batch, row);
-        continue;
-      }
-      Members place = places.of(nodes);
-      if (!way.flow.offer(batch, row, place, way.readsFields)) {
-        unserved
-            .computeIfAbsent(new Route(way.flow, place, way.readsFields), _ -> new IntArrayList())
-            .add(row);
-      }
-    }
-    unserved.forEach(
-        (route, ofRoute) -> route.flow.route(batch, ofRoute, route.place, route.readsFields));
-  }
-
-  private @Nullable Way wayOf(Question question) {
-    Way way = ways.get(question);
-    FeedCatalogue.Entry entry = way == null ? feeds.entryOf(question.query()) : null;
-    if (entry != null) {
-      boolean readsFields =
-          feeds.query(question.query()) instanceof Query.Events events
-              && (events.reportsEvents() || !events.filter().isEmpty());
-      way = new Way(flowsByFeed.computeIfAbsent(entry, this::newFlow), readsFields);
-      ways.put(question, way);
-    }
-    return way;
-  }
-
-  private Flow newFlow(FeedCatalogue.Entry entry) {
-    return new Flow(
-        agenda, peers, entry, feed -> new Rendezvous(peers, agenda, feed, storeFor(feed)));
-  }
-
-  private Rendezvous.Store storeFor(Feed feed) {
-    return feed.queries().getFirst() instanceof Query.Events
-        ? new FedEvents(agenda)
-        : new FedStates(agenda);
+    flows.route(batch, stepMs);
   }
 }

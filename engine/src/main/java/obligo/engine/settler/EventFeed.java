@@ -26,7 +26,7 @@ final class EventFeed extends OpenBatch {
     var groups = new IntArrayList();
     int first = segment.firstRowFrom(Math.max(through(), fedThrough) + 1);
     fedThrough = last;
-    int end = segment.firstRowFrom(last + 1);
+    int end = segment.firstRowFrom(Math.min(last, lastEpoch()) + 1);
     for (int group = segment.newestOf(index);
         group >= first;
         group = segment.earlierOfIndex(group)) {
