@@ -1,9 +1,11 @@
 package obligo.engine.hub;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntSets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,17 +31,20 @@ final class FedStates implements Rendezvous.Store {
 
   private record Fed(Key key, Change change) {}
 
-  private static final Key ALL_KEYS = new Key(0, 0);
   private static final Comparator<Change> ORDER =
       Comparator.comparingLong(Change::epoch).thenComparing(change -> !change.isReset);
 
   /** With its part of a key and of the table. */
   private static final int CHANGE_BYTES = 128;
 
-  /** Forgetting visits every key, so it waits until there are so many epochs to forget. */
+  /** Forgetting visits every key, so it waits for so many epochs, or until changes have doubled. */
   private static final int TRIM_EPOCHS = 256;
 
+  /** Each node's are in the order of their epochs. */
   private final Map<Key, List<Change>> changes = new HashMap<>();
+
+  /** In the order of their epochs. A whole group may have some, so no key pays for them. */
+  private List<Change> resets = new ArrayList<>();
 
   /** By key, the nodes that have named it. None of their changes of it are kept. */
   private final Map<Key, IntSet> busy = new HashMap<>();
@@ -49,6 +54,7 @@ final class FedStates implements Rendezvous.Store {
   private final IntSet nodesHeard = new IntOpenHashSet();
   private final List<Fed> fresh = new ArrayList<>();
   private long count;
+  private long countAfterForgetting;
   private long newest;
   private long first;
 
@@ -80,7 +86,11 @@ final class FedStates implements Rendezvous.Store {
       if (isKept && fed.change.value == Feed.BUSY) {
         noteBusy(fed.key, fed.change.node);
       } else if (isKept) {
-        changes.computeIfAbsent(fed.key, _ -> new ArrayList<>(2)).add(fed.change);
+        if (fed.change.isReset) {
+          resets.add(resetsThrough(fed.change.epoch).size(), fed.change);
+        } else {
+          changes.computeIfAbsent(fed.key, _ -> new ArrayList<>(2)).add(fed.change);
+        }
         count++;
         newest = Math.max(newest, fed.change.epoch);
       }
@@ -93,6 +103,7 @@ final class FedStates implements Rendezvous.Store {
 
   private void tellWatches(Watches watches, Key key, Change change) {
     if (change.isReset) {
+      agenda.chargeLooks(watches.linked() / Agenda.NEIGHBOURS_A_LOOK);
       for (int watch = 0; watch < watches.linked(); watch++) {
         tell(watches, watch, change);
       }
@@ -107,12 +118,17 @@ final class FedStates implements Rendezvous.Store {
 
   private void lookUp(Watches watches, int watch) {
     var key = new Key(watches.high(watch), watches.low(watch));
-    List<Change> history = historyOf(key);
     long from = watches.from(watch);
     busyAt(key).forEach(node -> tell(watches, watch, new Change(from, false, node, Feed.BUSY)));
-    if (history.isEmpty()) {
+    List<Change> own = changes.getOrDefault(key, List.of());
+    List<Change> ofAllKeys = resets.isEmpty() ? resets : resetsThrough(watches.to(watch));
+    if (own.isEmpty() && ofAllKeys.isEmpty()) {
       return;
     }
+    List<Change> history = new ArrayList<>(ofAllKeys);
+    history.addAll(own);
+    history.sort(ORDER);
+    agenda.chargeLooks(history.size());
     Map<Integer, Integer> values = new HashMap<>();
     for (Change change : inForceFrom(from, history)) {
       if (alters(change, values)) {
@@ -146,14 +162,15 @@ final class FedStates implements Rendezvous.Store {
    */
   @Override
   public long trim(long keepFrom, long mostBytes) {
-    if (keepFrom >= first + TRIM_EPOCHS) {
+    if (keepFrom >= first + TRIM_EPOCHS || (keepFrom > first && count > 2 * countAfterForgetting)) {
       forgetBefore(keepFrom);
     }
-    while (bytes() > mostBytes && first < newest) {
+    while (bytes() > mostBytes && mostBytes > 0 && first < newest) {
       forgetBefore((first + newest + 1) / 2);
     }
     if (bytes() > mostBytes) {
       changes.clear();
+      resets.clear();
       busy.clear();
       busyCount = 0;
       count = 0;
@@ -163,29 +180,32 @@ final class FedStates implements Rendezvous.Store {
   }
 
   private void forgetBefore(long epoch) {
-    List<Change> resets = inOrder(changes.getOrDefault(ALL_KEYS, List.of()), List.of());
-    List<Change> keptResets = inForceFrom(epoch, resets);
-    keptResets.removeIf(reset -> reset.epoch <= epoch && reset.value == Matches.OFF);
-    Set<Integer> nodesWithResets = new HashSet<>();
-    keptResets.forEach(reset -> nodesWithResets.add(reset.node));
-    changes.remove(ALL_KEYS);
-    changes.replaceAll((_, own) -> inForceFrom(epoch, inOrder(resets, own)));
+    var resetAt = new Int2LongOpenHashMap();
+    resetsThrough(epoch).forEach(reset -> resetAt.put(reset.node, reset.epoch));
+    resets = inForceFrom(epoch, resets);
+    resets.removeIf(reset -> reset.epoch <= epoch && reset.value == Matches.OFF);
+    IntSet nodesWithResets = new IntOpenHashSet();
+    resets.forEach(reset -> nodesWithResets.add(reset.node));
+    agenda.chargeLooks(count);
+    changes.replaceAll((_, own) -> own.size() == 1 ? own : inForceFrom(epoch, own));
+    count = resets.size();
     for (List<Change> own : changes.values()) {
       own.removeIf(
           change ->
-              change.isReset
-                  || (change.epoch <= epoch
-                      && change.value == Matches.OFF
-                      && !nodesWithResets.contains(change.node)));
+              change.epoch <= epoch
+                  && (change.epoch < resetAt.get(change.node)
+                      || (change.value == Matches.OFF && !nodesWithResets.contains(change.node))));
+      count += own.size();
     }
-    changes.put(ALL_KEYS, keptResets);
     changes.values().removeIf(List::isEmpty);
-    count = changes.values().stream().mapToLong(List::size).sum();
+    countAfterForgetting = count;
     first = epoch;
   }
 
-  private List<Change> historyOf(Key key) {
-    return inOrder(changes.getOrDefault(ALL_KEYS, List.of()), changes.getOrDefault(key, List.of()));
+  private List<Change> resetsThrough(long epoch) {
+    // It follows every reset of its epoch, and equals none.
+    var last = new Change(epoch, false, 0, 0);
+    return resets.subList(0, ~Collections.binarySearch(resets, last, ORDER));
   }
 
   /** The changes after an epoch, and each node's last one before those. */
@@ -220,12 +240,5 @@ final class FedStates implements Rendezvous.Store {
       batch.addFed(watches.row(watch), change.node, change.epoch, change.value);
       agenda.noteMatch(batch);
     }
-  }
-
-  private static List<Change> inOrder(List<Change> resets, List<Change> own) {
-    List<Change> all = new ArrayList<>(resets);
-    all.addAll(own);
-    all.sort(ORDER);
-    return all;
   }
 }
