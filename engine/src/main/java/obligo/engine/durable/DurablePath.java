@@ -309,6 +309,7 @@ public final class DurablePath implements Handover {
     nowMs = timeMs;
     long settleAtMs = settler.step(rowsAStep, nowMs);
     boolean isLeft = false;
+    boolean isAllDone = false;
     intake.noteDeclared(Math.min(pending.firstUndeclared(), firstUnasked), nowMs);
     long oldEnough = endOfTheOld();
     boolean mayJudge = pacing.mayJudge(nowMs);
@@ -336,12 +337,16 @@ public final class DurablePath implements Handover {
       work += owner.isConsistent() ? sources.askUpTo(endOfSaved, rowsAStep) : 0;
       work += sources.release(rowsAStep);
       isLeft |= work >= rowsAStep || (mayJudge && owner.hasNews());
+      isAllDone = mayJudge && !isLeft;
       workDone += work;
     } else if (!owner.isConsistent() && !failures.isFull()) {
       workDone += owner.applyArriving(rowsAStep); // Only a cut can make room.
       isLeft = true;
     }
     owner.askAboutWhatIsNew();
+    if (isAllDone) {
+      sources.noteAllDone();
+    }
     isCopyingLeft = copier.next() < oldEnough && !copier.isWaiting() && !sources.all().isEmpty();
     long dueMs =
         Math.min(Math.min(settleAtMs, pacing.dueMs(nowMs)), Math.min(commit(), handOver()));

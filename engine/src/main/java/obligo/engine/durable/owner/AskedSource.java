@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import obligo.engine.durable.rows.DurableContext;
 import obligo.engine.durable.rows.Progress;
 import obligo.engine.durable.rows.Source;
@@ -44,6 +45,7 @@ public final class AskedSource {
   private final Heard heard;
   private final Releases releases;
   private final Crossings crossings;
+  private final Consumer<AskedSource> whenStirred;
   private final Deque<Unanswered> unanswered = new ArrayDeque<>();
   private final Deque<Lasting.ToOwner> inbox = new ArrayDeque<>();
 
@@ -66,7 +68,16 @@ public final class AskedSource {
   /** The settler is next told what is saved once a cursor is through this epoch. */
   private long tellSavedAt;
 
-  AskedSource(DurableContext context, Source source, Heard heard, InstanceTable instances) {
+  private boolean isStirred;
+
+  /** The taker is told when it may have work: see {@link #stir}. */
+  AskedSource(
+      DurableContext context,
+      Source source,
+      Heard heard,
+      InstanceTable instances,
+      Consumer<AskedSource> whenStirred) {
+    this.whenStirred = whenStirred;
     releases = new Releases(context.tables(), instances, source.number());
     this.context = context;
     this.source = source;
@@ -106,7 +117,23 @@ public final class AskedSource {
     return frontiers.of(row);
   }
 
+  /** Notes that it may have news to take, deadlines to tell of, or rows to ask about or release. */
+  void stir() {
+    if (!isStirred) {
+      isStirred = true;
+      whenStirred.accept(this);
+    }
+  }
+
+  /** Whether it has been stirred since the last call. */
+  boolean takeStir() {
+    boolean was = isStirred;
+    isStirred = false;
+    return was;
+  }
+
   void restart() {
+    stir();
     unanswered.clear();
     inbox.clear();
     leaving.clear();
@@ -121,6 +148,7 @@ public final class AskedSource {
   }
 
   void receive(Lasting.ToOwner frame) {
+    stir();
     if (!(frame instanceof Lasting.Resumed) && firstUnasked == null) {
       return; // It was sent before the settler heard of a rest.
     } else if (frame instanceof Lasting.Resumed && firstUnasked != null) {
@@ -205,6 +233,7 @@ public final class AskedSource {
 
   /** Sends all that the instances from {@link #asksFrom} up to {@code end} ask of this node. */
   void ask(Lasting.@Nullable Keep batch, InstanceId end) {
+    stir();
     firstUnasked = end;
     if (batch != null) {
       var weight = new Weight();

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import obligo.engine.durable.rows.DurableContext;
 import obligo.engine.durable.rows.Progress;
@@ -45,6 +46,12 @@ public final class AskedSources {
   /** A step may add a source while they are being gone through. */
   private final NavigableMap<Integer, AskedSource> byNumber = new ConcurrentSkipListMap<>();
 
+  /** Those that may have work. A step goes through no other, since most steps hear from few. */
+  private final NavigableMap<Integer, AskedSource> active = new ConcurrentSkipListMap<>();
+
+  /** Whether a cursor has moved since the last cut, whose source may no longer be active. */
+  private boolean hasUnwritten;
+
   /** That of the batches which are being made. */
   private Weight weight = new Weight();
 
@@ -60,7 +67,7 @@ public final class AskedSources {
           Source source = sourceOf(number);
           Heard heard = Heard.read(in, source.nodes());
           heard.beginBy(order.end());
-          byNumber.put(number, new AskedSource(context, source, heard, instances));
+          byNumber.put(number, new AskedSource(context, source, heard, instances, this::activate));
         });
   }
 
@@ -68,13 +75,27 @@ public final class AskedSources {
     return byNumber.values();
   }
 
-  /** All of them, beginning after the one with this number. */
+  Collection<AskedSource> active() {
+    return active.values();
+  }
+
+  private void activate(AskedSource source) {
+    active.put(source.number(), source);
+  }
+
+  /** Comes after a step that has had time for all its work. */
+  public void noteAllDone() {
+    hasUnwritten = !areWritten();
+    active().removeIf(source -> !source.takeStir());
+  }
+
+  /** The active ones, beginning after the one with this number. */
   List<AskedSource> inTurnAfter(int number) {
-    if (byNumber.isEmpty()) {
+    if (active.isEmpty()) {
       return List.of();
     }
-    List<AskedSource> all = new ArrayList<>(byNumber.tailMap(number, false).values());
-    all.addAll(byNumber.headMap(number, true).values());
+    List<AskedSource> all = new ArrayList<>(active.tailMap(number, false).values());
+    all.addAll(active.headMap(number, true).values());
     return all;
   }
 
@@ -110,7 +131,9 @@ public final class AskedSources {
       // Rows that are added later may sort before this one.
       InstanceId first = reader.id.isBefore(order.end()) ? reader.id : order.end();
 
-      asked = new AskedSource(context, source, new Heard(source.nodes(), first), instances);
+      asked =
+          new AskedSource(
+              context, source, new Heard(source.nodes(), first), instances, this::activate);
       byNumber.put(number, asked);
     }
     return asked;
@@ -159,21 +182,25 @@ public final class AskedSources {
 
   /** Ends the sessions. It is an error while any instance or release has a row. */
   public void rest() {
-    all().removeIf(AskedSource::rest);
+    removeIf(AskedSource::rest);
+  }
+
+  private void removeIf(Predicate<AskedSource> hasEnded) {
+    all().removeIf(hasEnded);
+    active.keySet().retainAll(byNumber.keySet());
   }
 
   /** Ends the sessions of divisions that are over. No earlier epoch has an open instance. */
   public void restOldDivisions(long oldest) {
-    all()
-        .removeIf(
-            asked -> {
-              InstanceId end = divisions.endOf(asked.number());
-              return end != null
-                  && end.epoch() <= oldest
-                  && instances.scan(InstanceId.firstOf(0), end, 1).rows().isEmpty()
-                  && asked.releases().isEmpty()
-                  && asked.rest();
-            });
+    removeIf(
+        asked -> {
+          InstanceId end = divisions.endOf(asked.number());
+          return end != null
+              && end.epoch() <= oldest
+              && instances.scan(InstanceId.firstOf(0), end, 1).rows().isEmpty()
+              && asked.releases().isEmpty()
+              && asked.rest();
+        });
   }
 
   /**
@@ -201,7 +228,7 @@ public final class AskedSources {
    */
   public int askUpTo(InstanceId end, int budget) {
     NavigableMap<InstanceId, List<AskedSource>> byFirst = new TreeMap<>();
-    for (AskedSource asked : all()) {
+    for (AskedSource asked : active()) {
       InstanceId first = asked.asksFrom();
       if (first != null && first.isBefore(end)) {
         byFirst.computeIfAbsent(first, _ -> new ArrayList<>()).add(asked);
@@ -240,7 +267,7 @@ public final class AskedSources {
   /** Tells sources of some more of those, and returns the work done. */
   public int release(int budget) {
     int work = 0;
-    for (AskedSource asked : all()) {
+    for (AskedSource asked : active()) {
       List<StoredInstance> decided = work < budget ? asked.takeReleased() : List.of();
       if (!decided.isEmpty()) {
         release(decided, asked);
@@ -311,13 +338,17 @@ public final class AskedSources {
   }
 
   public boolean areWritten() {
-    return byNumber.isEmpty() || all().stream().allMatch(AskedSource::isWritten);
+    return !hasUnwritten
+        && (active.isEmpty() || active().stream().allMatch(AskedSource::isWritten));
   }
 
   /** Writes the cursors, for a cut that follows at once. */
   public void write(long openInstances) {
     all().stream().filter(asked -> !asked.isWritten()).forEach(asked -> asked.write(openInstances));
     all().forEach(asked -> asked.releases().write());
+    hasUnwritten = false;
+    // Only saved rows are asked about or released. And a cursor that lags is still unwritten.
+    context.tables().whenSaved(() -> all().forEach(AskedSource::stir));
   }
 
   private void addWhatItLacks(StoredInstance instance, Map<AskedSource, Lasting.Keep> batches) {

@@ -42,6 +42,7 @@ final class Deadlines {
    * {@code next} gives the epoch to wait for, from the last that a node has answered for.
    */
   void add(AskedSource source, Lookup lookup, LongUnaryOperator next, InstanceId id) {
+    source.stir();
     Frontier through = source.heard().cursor().through();
     if (lookup.waitsForAllNodesAlike() || through.nodes() == 1) {
       add(source.number(), through.least(), next.applyAsLong(through.least()), id);
@@ -58,6 +59,7 @@ final class Deadlines {
 
   /** Waits until a share has answered for one of its members through an epoch. */
   void add(AskedSource share, int member, long epoch, InstanceId id) {
+    share.stir();
     add(share, member, share.heard().cursor().through().at(member), epoch, id);
   }
 

@@ -127,7 +127,7 @@ public final class DurableOwner {
   }
 
   public boolean hasNews() {
-    for (AskedSource asked : sources.all()) {
+    for (AskedSource asked : sources.active()) {
       if (asked.hasNews()) {
         return true;
       }
@@ -180,7 +180,7 @@ public final class DurableOwner {
     for (InstanceId id; left > 0 && (id = steps.forerunners().takeWoken()) != null; ) {
       left -= judge(instances.get(id));
     }
-    for (AskedSource asked : sources.all()) {
+    for (AskedSource asked : sources.active()) {
       if (left > 0) {
         left -= judgeDue(deadlines.take(asked, left), instances::get, budget);
       }
@@ -215,7 +215,7 @@ public final class DurableOwner {
   public void askAboutWhatIsNew() {
     steps.forerunners().ask();
     if (isConsistent()) {
-      sources.all().forEach(deadlines::tell);
+      sources.active().forEach(deadlines::tell);
     }
   }
 

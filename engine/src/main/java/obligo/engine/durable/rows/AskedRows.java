@@ -26,11 +26,18 @@ public final class AskedRows {
 
   private final DurableContext context;
   private final int[] nodes;
+  private final Runnable whenChanged;
   private final Map<Integer, Part> byParticipant = new TreeMap<>();
 
   public AskedRows(DurableContext context, int[] nodes) {
+    this(context, nodes, () -> {});
+  }
+
+  /** The action runs whenever answers have come, or have been taken back. */
+  public AskedRows(DurableContext context, int[] nodes, Runnable whenChanged) {
     this.context = context;
     this.nodes = nodes;
+    this.whenChanged = whenChanged;
   }
 
   /** It is an error to add one after {@link #ask}. */
@@ -208,6 +215,7 @@ public final class AskedRows {
       }
       through = Frontier.of(nodes, epochs);
       frontier = null;
+      whenChanged.run();
       rows.forEach(row -> row.whenAnswered.run());
     }
 
@@ -218,6 +226,7 @@ public final class AskedRows {
       gaps.clear();
       frontier = null;
       through = Frontier.NOTHING;
+      whenChanged.run();
     }
   }
 }

@@ -1,5 +1,7 @@
 package obligo.engine.durable.settler;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -21,6 +23,7 @@ import obligo.protocol.InstanceId;
 import obligo.protocol.Lasting.Tag;
 import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings a stored batch up to its feed. Ordinary obligations search the epochs that it came too
@@ -34,6 +37,9 @@ final class PastSearch {
   private static final int PATIENCE_WITH_HUBS_MS = 700;
   private static final int PATIENCE_WITH_MEMBERS_MS = 1_500;
 
+  /** The nodes that owe an answer, and the {@code Weight} of the matches so far. */
+  private record Progress(IntList unanswered, long found) {}
+
   private final DurableContext context;
   private final Feed.Stored stored;
   private final SoughtKeys sought;
@@ -44,6 +50,11 @@ final class PastSearch {
   private final Map<Integer, Leg> ofOne = new TreeMap<>();
   private final List<Feed.Found> later = new ArrayList<>();
   private long patientUntilMs = Long.MAX_VALUE;
+
+  /**
+   * Null if it must be worked out again. A search is looked at in each step, and few bring answers.
+   */
+  private @Nullable Progress progress;
 
   /** {@code leftOut} is the feed's own set, which may grow. */
   PastSearch(
@@ -80,7 +91,17 @@ final class PastSearch {
 
   /** The {@code Weight} of the matches that it holds. */
   long found() {
-    return held() + legs().mapToLong(leg -> leg.asked.found()).sum();
+    return held() + progress().found();
+  }
+
+  private Progress progress() {
+    if (progress == null) {
+      progress =
+          new Progress(
+              IntArrayList.toList(Arrays.stream(nodes).filter(node -> !isAnsweredBy(node))),
+              legs().mapToLong(leg -> leg.asked.found()).sum());
+    }
+    return progress;
   }
 
   long mark() {
@@ -103,13 +124,17 @@ final class PastSearch {
 
   /** Asks whom it must, and returns whether all have answered. */
   boolean advance(long nowMs) {
-    if (ofAll.asked.hasAnswers()) {
-      patientUntilMs = Math.min(patientUntilMs, nowMs + PATIENCE_WITH_HUBS_MS);
+    if (patientUntilMs == Long.MAX_VALUE && ofAll.asked.hasAnswers()) {
+      patientUntilMs = nowMs + PATIENCE_WITH_HUBS_MS;
     }
     if (nowMs >= patientUntilMs && nodes.length > 1) {
-      Arrays.stream(nodes).filter(node -> !isAnsweredBy(node)).forEach(this::askAlone);
+      progress()
+          .unanswered()
+          .intStream()
+          .filter(node -> !leftOut.contains(node))
+          .forEach(this::askAlone);
     }
-    return Arrays.stream(nodes).allMatch(this::isAnsweredBy);
+    return leftOut.containsAll(progress().unanswered());
   }
 
   /**
@@ -206,7 +231,8 @@ final class PastSearch {
     private final Map<SoughtKeys.Key, AskedRows.Row> rows = new LinkedHashMap<>();
 
     Leg(int[] place, long last) {
-      asked = new AskedRows(context, place);
+      progress = null;
+      asked = new AskedRows(context, place, () -> progress = null);
       Obligations batch = stored.batch().obligations();
       for (SoughtKeys.Key key : sought.keys()) {
         int row = key.row();
