@@ -310,6 +310,7 @@ public final class DurablePath implements Handover {
     long settleAtMs = settler.step(rowsAStep, nowMs);
     boolean isLeft = false;
     boolean isAllDone = false;
+    long reviewAtMs = Long.MAX_VALUE;
     intake.noteDeclared(Math.min(pending.firstUndeclared(), firstUnasked), nowMs);
     long oldEnough = endOfTheOld();
     boolean mayJudge = pacing.mayJudge(nowMs);
@@ -324,7 +325,8 @@ public final class DurablePath implements Handover {
     } else if (mayDecide && tables.hasRoom()) {
       int work = 0;
       if (mayJudge) {
-        work = owner.step(rowsAStep);
+        work = owner.step(rowsAStep, nowMs);
+        reviewAtMs = Math.max(nowMs, owner.reviewAtMs());
         pacing.noteJudged(
             owner.failures(), owner.takeLongestJudgement() > LONG_STEPS * rowsAStep, nowMs);
       }
@@ -355,7 +357,7 @@ public final class DurablePath implements Handover {
         Math.min(
             audit.isOver() ? handedOver : 0, intake.nextChangeAfter(shelved.firstUnexamined())),
         epoch -> rule -> intake.takes(epoch, rule));
-    return isLeft ? nowMs : dueMs;
+    return isLeft ? nowMs : Math.min(dueMs, reviewAtMs);
   }
 
   /**

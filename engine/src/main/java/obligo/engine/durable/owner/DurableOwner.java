@@ -170,7 +170,7 @@ public final class DurableOwner {
   /**
    * Does up to about so much work on each of answers, deadlines and the review. Returns how much.
    */
-  public int step(int budget) {
+  public int step(int budget, long nowMs) {
     review.noteVersion(context.plans().rulebook().version());
     int work = takeNews(budget);
     if (!isConsistent()) {
@@ -185,7 +185,7 @@ public final class DurableOwner {
         left -= judgeDue(deadlines.take(asked, left), instances::get, budget);
       }
     }
-    List<StoredInstance> reviewed = review.take(budget);
+    List<StoredInstance> reviewed = review.take(budget, nowMs);
     if (reviewed.isEmpty()) {
       return work + budget - left;
     }
@@ -195,6 +195,11 @@ public final class DurableOwner {
         + budget
         - left
         + Math.max(reviewed.size(), judgeDue(byId.keySet(), byId::get, budget));
+  }
+
+  /** When a review that it owes can go on. */
+  public long reviewAtMs() {
+    return review.dueMs();
   }
 
   /** Nothing will call for them again, so those that it has no time for come before a cut. */

@@ -15,6 +15,9 @@ final class Review {
   private static final InstanceId FIRST = InstanceId.firstOf(0);
   private static final InstanceId END = InstanceId.firstOf(Epochs.FOREVER);
 
+  /** Passes begin at least so far apart, since the nodes of a site or a cluster close together. */
+  private static final int LEAST_MS_APART = 200;
+
   private final Tables tables;
   private final InstanceTable instances;
   private InstanceId next = FIRST;
@@ -23,6 +26,7 @@ final class Review {
   /** It is not stored, so a successor's last pass is whole. */
   private InstanceId endOfTheLast = END;
 
+  private long restUntilMs = Long.MIN_VALUE;
   private int version = 1;
 
   Review(Tables tables, InstanceTable instances) {
@@ -53,10 +57,16 @@ final class Review {
     }
   }
 
-  /** The next instances to judge, of at most so many. There are none only if no pass is owed. */
-  List<StoredInstance> take(int limit) {
+  /** When a pass that is owed can go on. */
+  long dueMs() {
+    return passesLeft == 0 ? Long.MAX_VALUE : next.equals(FIRST) ? restUntilMs : Long.MIN_VALUE;
+  }
+
+  /** The next instances to judge, of at most so many. There are none only if no pass is due. */
+  List<StoredInstance> take(int limit, long nowMs) {
     List<StoredInstance> rows = List.of();
-    while (passesLeft > 0 && rows.isEmpty()) {
+    while (dueMs() <= nowMs && rows.isEmpty()) {
+      restUntilMs = next.equals(FIRST) ? nowMs + LEAST_MS_APART : restUntilMs;
       InstanceTable.Page page = instances.scan(next, passesLeft == 1 ? endOfTheLast : END, limit);
       rows = page.rows();
       passesLeft -= page.isLast() ? 1 : 0;
