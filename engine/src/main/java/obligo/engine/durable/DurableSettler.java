@@ -16,6 +16,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 import obligo.engine.durable.keeper.Keeper;
 import obligo.engine.durable.keeper.Keepers;
 import obligo.engine.durable.owner.AskedSource;
@@ -365,7 +366,8 @@ final class DurableSettler {
 
   /**
    * Feeds that stand at the same epoch share one reading of the next. Those furthest on go first,
-   * so one that has been away holds up no other.
+   * so one that has been away holds up no other. The last get as much time, and gather the others
+   * on their way, so that many which are behind cost about two readings.
    */
   private void followJournal(int budget) {
     NavigableMap<Long, Map<Integer, Feed>> byEpoch = new TreeMap<>();
@@ -387,24 +389,30 @@ final class DurableSettler {
       replayStates(needed.firstKey(), needed.firstEntry().getValue(), budget);
     }
     goOn(ready, budget);
-    long enough = workDone + budget;
-    byEpoch
-        .descendingMap()
-        .forEach(
-            (first, together) -> {
-              for (long next = first;
-                  workDone < enough
-                      && !together.isEmpty()
-                      && journal.has(next)
-                      && next < endOfStates(next); ) {
-                Batch epochs = journal.read(next, endOfStates(next) - 1);
-                if (!finishes(join(epochs, together), budget)) {
-                  return;
-                }
-                together.values().removeIf(feed -> !feed.takesEpochs());
-                next = epochs.through() + 1;
-              }
-            });
+    follow(byEpoch, byEpoch::pollLastEntry, budget);
+    if (byEpoch.size() > 1) {
+      follow(byEpoch, byEpoch::pollFirstEntry, budget);
+    }
+  }
+
+  /** Gives the next epoch to one set of feeds after another, and joins those that meet. */
+  private void follow(
+      NavigableMap<Long, Map<Integer, Feed>> byEpoch,
+      Supplier<Map.Entry<Long, Map<Integer, Feed>>> chooser,
+      int budget) {
+    for (long enough = workDone + budget; workDone < enough && !byEpoch.isEmpty(); ) {
+      var chosen = chooser.get();
+      long next = chosen.getKey();
+      Map<Integer, Feed> together = chosen.getValue();
+      if (together.isEmpty() || !journal.has(next) || next >= endOfStates(next)) {
+        continue;
+      }
+      Batch epochs = journal.read(next, endOfStates(next) - 1);
+      if (finishes(join(epochs, together), budget)) {
+        together.values().removeIf(feed -> !feed.takesEpochs());
+        byEpoch.computeIfAbsent(epochs.through() + 1, _ -> new HashMap<>()).putAll(together);
+      }
+    }
   }
 
   private boolean isJoining(Feed feed) {

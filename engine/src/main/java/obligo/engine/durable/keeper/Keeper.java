@@ -260,8 +260,7 @@ public final class Keeper {
         paused.forEach(feed -> stream.feeds().remove(feed.account()));
       }
       if (stream.isBetweenStretches() && ahead != null && ahead.lookedUp() == stream.lookedUp()) {
-        ahead.feeds().putAll(stream.feeds());
-        stream.feeds().clear();
+        ahead.takeOver(stream);
       }
       if (stream.feeds().isEmpty()) {
         all.remove(at).cancel();
@@ -271,14 +270,23 @@ public final class Keeper {
     }
   }
 
+  /**
+   * The member reads its journal once for each stream. So only the two foremost and the last ask it,
+   * and the others wait until they are among those, or the last has come by.
+   */
   private int lookUp(List<MemberStream> all, int budget) {
     int work = 0;
     long limit = Epochs.FOREVER;
+    int ahead = 0;
+    MemberStream last = all.stream().filter(stream -> !stream.isHeldUp()).findFirst().orElse(null);
     for (MemberStream stream : all.reversed()) {
       if (stream.canGoOn()) {
         waiting.addAll(Feed.leaveBehind(stream.feeds().values()));
       }
-      work += stream.lookUp(subjects, limit, budget);
+      if (ahead < 2 || stream.equals(last) || stream.isFedKeys() || !stream.isBetweenStretches()) {
+        work += stream.lookUp(subjects, limit, budget);
+      }
+      ahead += stream.isHeldUp() ? 0 : 1;
       limit = stream.hasRowsLeft() ? limit : stream.lookedUp(); // Its owner may be away.
     }
     return work;

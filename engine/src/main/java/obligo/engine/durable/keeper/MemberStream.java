@@ -129,6 +129,19 @@ final class MemberStream {
     return feeds;
   }
 
+  /**
+   * Takes the feeds of a stream that is equally far, and what that has asked if this has asked
+   * nothing. Both must be {@linkplain #isBetweenStretches between stretches}.
+   */
+  void takeOver(MemberStream other) {
+    feeds.putAll(other.feeds);
+    other.feeds.clear();
+    if (taps.isEmpty()) {
+      taps.putAll(other.taps);
+      other.taps.clear();
+    }
+  }
+
   boolean isBetweenStretches() {
     return delivered == lookedUp;
   }
@@ -144,6 +157,11 @@ final class MemberStream {
 
   boolean hasRowsLeft() {
     return !visits.areOver();
+  }
+
+  /** Whether it is in the middle of a stretch, and waits for owners that may be away. */
+  boolean isHeldUp() {
+    return hasRowsLeft() && feeds.values().stream().noneMatch(Feed::hasCredit);
   }
 
   /** Whether it is in the middle of a stretch, and some feed can take more of that. */
