@@ -13,6 +13,7 @@ import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.engine.Tuning;
+import obligo.golden.KnownBug;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -20,6 +21,7 @@ import obligo.model.Layout;
 import obligo.model.Position;
 import obligo.model.Topology;
 import obligo.model.Verdict;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -49,15 +51,30 @@ class ClosingGroupTest {
   @ParameterizedTest(name = "{0}, stored at {2}")
   @MethodSource("cases")
   void tenTimesTheMembersCostTheOwnerLittleMore(String formula, Verdict ofRecalled, long age) {
-    assertThat(workOfTheCloses(200, formula, ofRecalled, age))
-        .isLessThan(3 * workOfTheCloses(20, formula, ofRecalled, age) / 2);
+    assertThat(workOfTheCloses(200, formula, ofRecalled, age, INSTANCES))
+        .isLessThan(3 * workOfTheCloses(20, formula, ofRecalled, age, INSTANCES) / 2);
+  }
+
+  @Test
+  @KnownBug(value = "states of a group", fails = "the work of the closes")
+  void norDoTheyIfItsStoredInstancesReadAState() {
+    String formula = "always[0,900] not recalled(id == s.id) at all";
+    assertThat(workOfTheCloses(100, formula, Verdict.BROKEN, STORED, 2 * RECALLED))
+        .as("the work of the closes")
+        .isLessThan(3 * workOfTheCloses(10, formula, Verdict.BROKEN, STORED, 2 * RECALLED) / 2);
   }
 
   /** The members close one after another, within a second. Two of the last recall some sales. */
-  private static long workOfTheCloses(int members, String formula, Verdict ofRecalled, long age) {
+  private static long workOfTheCloses(
+      int members, String formula, Verdict ofRecalled, long age, int instances) {
     var topology =
         new Topology(IntStream.range(0, members).mapToObj(node -> "n" + node).toList(), Map.of());
-    String rules = "event sale(id: int) event recall(id: int) rule r on s: sale at all expect ";
+    String rules =
+        """
+        event sale(id: int) event recall(id: int) event repair(id: int)
+        state recalled(id) from recall to repair
+        rule r on s: sale at all expect
+        """;
     Map<Verdict, Integer> verdicts = new EnumMap<>(Verdict.class);
     var cluster =
         new VirtualCluster(
@@ -92,7 +109,7 @@ class ClosingGroupTest {
           cluster.save(
               node,
               Batch.sealed(
-                  epoch, sells ? events(SALE, INSTANCES) : events(RECALL, recalls ? RECALLED : 0)));
+                  epoch, sells ? events(SALE, instances) : events(RECALL, recalls ? RECALLED : 0)));
         }
       }
       cluster.runFor(epoch < firstClose ? 100 : 0);
@@ -100,7 +117,7 @@ class ClosingGroupTest {
     cluster.runFor(2_000);
 
     assertThat(verdicts)
-        .isEqualTo(Map.of(ofRecalled, RECALLED, Verdict.UNDECIDED, INSTANCES - RECALLED));
+        .isEqualTo(Map.of(ofRecalled, RECALLED, Verdict.UNDECIDED, instances - RECALLED));
     return workOfTheOwner(cluster) - before;
   }
 

@@ -22,7 +22,9 @@ import obligo.model.Verdict;
 import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
 
-/** What a busy node reads again for owners of stored instances that are behind by different times. */
+/**
+ * What a busy node reads again for owners of stored instances that are behind by different times.
+ */
 class LaggingOwnersTest {
   private static final int MEMBERS = 10;
   private static final int OWNERS = 16;

@@ -271,8 +271,8 @@ public final class Keeper {
   }
 
   /**
-   * The member reads its journal once for each stream. So only the two foremost and the last ask it,
-   * and the others wait until they are among those, or the last has come by.
+   * The member reads its journal once for each stream. So only the two foremost and the last ask
+   * it, and the others wait until they are among those, or the last has come by.
    */
   private int lookUp(List<MemberStream> all, int budget) {
     int work = 0;

@@ -98,14 +98,17 @@ public final class AskedRows {
     byParticipant.values().forEach(part -> part.inquiry.cancel());
   }
 
-  /** Whether all who were asked have said something. */
-  public boolean hasAnswers() {
-    return byParticipant.values().stream().noneMatch(part -> part.through.equals(Frontier.NOTHING));
+  /** Whether all who were asked have said something, and for some node all through an epoch. */
+  public boolean areAnsweredByAny(long last) {
+    return byParticipant.values().stream()
+        .allMatch(
+            part -> part.through.most() >= 0 && part.needsNoneAfter(part.through.most(), last));
   }
 
   /** Whether a node has answered all that the rows ask of it, through an epoch. */
   public boolean areAnsweredBy(int node, long last) {
-    return byParticipant.values().stream().allMatch(part -> part.isAnsweredBy(node, last));
+    return byParticipant.values().stream()
+        .allMatch(part -> part.needsNoneAfter(part.through.at(node), last));
   }
 
   /** The {@link Weight} of all their matches. */
@@ -180,8 +183,8 @@ public final class AskedRows {
       return frontier;
     }
 
-    boolean isAnsweredBy(int node, long last) {
-      long next = through.at(node) + 1;
+    boolean needsNoneAfter(long epoch, long last) {
+      long next = epoch + 1;
       return next > last || rows.stream().noneMatch(row -> row.from <= last && next <= row.to);
     }
 

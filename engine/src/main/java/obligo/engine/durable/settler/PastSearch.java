@@ -31,14 +31,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A group is asked through the hubs. Those need not tell exactly how far a member has come that
  * is closed or out of step, so such a one is asked by itself. If it does not answer then, it is
- * away, and the batch goes on without it.
+ * away, and the batch goes on without it. Members are never asked because the hubs are slow.
  */
 final class PastSearch {
   private static final int PATIENCE_WITH_HUBS_MS = 700;
   private static final int PATIENCE_WITH_MEMBERS_MS = 1_500;
 
   /** The nodes that owe an answer, and the {@code Weight} of the matches so far. */
-  private record Progress(IntList unanswered, long found) {}
+  private record Progress(
+      IntList unanswered, boolean isAnyLeftToHubs, boolean haveHubsCaughtUp, long found) {}
 
   private final DurableContext context;
   private final Feed.Stored stored;
@@ -47,6 +48,10 @@ final class PastSearch {
   private final Frontier upTo;
   private final Set<Integer> leftOut;
   private final Leg ofAll;
+
+  /** Every member has fed this epoch. Hubs that have yet to answer so far are only slow. */
+  private final long reachedByAll;
+
   private final Map<Integer, Leg> ofOne = new TreeMap<>();
   private final List<Feed.Found> later = new ArrayList<>();
   private long patientUntilMs = Long.MAX_VALUE;
@@ -70,15 +75,23 @@ final class PastSearch {
     this.sought = sought;
     this.nodes = nodes;
     this.upTo = upTo;
-    ofAll =
-        new Leg(
-            nodes,
-            Arrays.stream(nodes)
-                .mapToLong(upTo::at)
-                .filter(epoch -> epoch < Epochs.FOREVER)
-                .max()
-                .orElse(-1));
-    Arrays.stream(nodes).filter(node -> upTo.at(node) == Epochs.FOREVER).forEach(this::askAlone);
+    int[] closed = Arrays.stream(nodes).filter(node -> upTo.at(node) == Epochs.FOREVER).toArray();
+    long last = upTo.levels().longStream().filter(epoch -> epoch < Epochs.FOREVER).max().orElse(-1);
+    Obligations batch = stored.batch().obligations();
+    // The hubs' epoch for the whole group will do for closed members too, if it passes the windows.
+    boolean isLeftToHubs =
+        2 * closed.length > nodes.length
+            || sought.keys().stream().allMatch(key -> batch.to(key.row()) <= last);
+    ofAll = new Leg(nodes, isLeftToHubs ? upTo.most() : last);
+    if (!isLeftToHubs) {
+      Arrays.stream(closed).forEach(this::askAlone);
+    }
+    reachedByAll =
+        Arrays.stream(nodes)
+            .filter(node -> !leftOut.contains(node))
+            .mapToLong(upTo::at)
+            .min()
+            .orElse(-1);
   }
 
   int size() {
@@ -96,9 +109,13 @@ final class PastSearch {
 
   private Progress progress() {
     if (progress == null) {
+      IntList unanswered =
+          IntArrayList.toList(Arrays.stream(nodes).filter(node -> !isAnsweredBy(node)));
       progress =
           new Progress(
-              IntArrayList.toList(Arrays.stream(nodes).filter(node -> !isAnsweredBy(node))),
+              unanswered,
+              unanswered.intStream().anyMatch(node -> !ofOne.containsKey(node)),
+              ofAll.asked.areAnsweredByAny(reachedByAll),
               legs().mapToLong(leg -> leg.asked.found()).sum());
     }
     return progress;
@@ -124,10 +141,10 @@ final class PastSearch {
 
   /** Asks whom it must, and returns whether all have answered. */
   boolean advance(long nowMs) {
-    if (patientUntilMs == Long.MAX_VALUE && ofAll.asked.hasAnswers()) {
+    if (patientUntilMs == Long.MAX_VALUE && progress().haveHubsCaughtUp()) {
       patientUntilMs = nowMs + PATIENCE_WITH_HUBS_MS;
     }
-    if (nowMs >= patientUntilMs && nodes.length > 1) {
+    if (nowMs >= patientUntilMs && nodes.length > 1 && progress().isAnyLeftToHubs()) {
       progress()
           .unanswered()
           .intStream()
