@@ -194,6 +194,9 @@ public final class NodeMonitor implements Monitor {
     records.setHasty(saves.callForHaste());
     readUntilWork = settler.workDone() + STEPS_OF_READING * context.limits().workAStep();
     sessions.deliver(nowMs);
+    if (owner != null && (!settler.hasRoom() || settler.workDone() >= readUntilWork)) {
+      owner.noteUnread(nowMs);
+    }
     Producers.requireStanding(producer);
     // The log fences only in reply to records, which an idle node does not write.
     producer.noteAddressedAs(transport.addressedAs());

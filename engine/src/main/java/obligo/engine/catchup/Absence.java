@@ -2,6 +2,7 @@ package obligo.engine.catchup;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import obligo.engine.owner.Awaited;
 import obligo.model.Epochs;
@@ -26,6 +27,11 @@ record Absence(Set<Source> sources, Probe probe) {
     return new Absence(sources, Probe.of(last.batch().obligations(), last.row()));
   }
 
+  /** The greatest epoch that any of its sources has there, or -1. */
+  long furthestIn(Map<Source, Long> epochs) {
+    return sources.stream().mapToLong(each -> epochs.getOrDefault(each, -1L)).max().orElse(-1);
+  }
+
   /** A node, and the participant that answers for it: itself or a hub. */
   record Source(int participant, int node) {}
 
@@ -42,16 +48,16 @@ record Absence(Set<Source> sources, Probe probe) {
     /** A batch whose answers tell how far the node is, from this epoch on. */
     Obligations onFrom(int node, long from) {
       var batch = new Obligations(new int[] {node});
-      addTo(batch, node, from, Epochs.FOREVER);
+      addTo(batch, node, from);
       return batch;
     }
 
-    /** Has a batch's answers tell how far a node is within some epochs. Nothing has its key. */
-    void addTo(Obligations batch, int node, long from, long to) {
+    /** Adds a row that does the same in any batch. Nothing has its key. */
+    void addTo(Obligations batch, int node, long from) {
       // An obligation that needs any one match is told of silence only at its end.
       Need need = question.need() == Need.ANY ? Need.EPOCHS : question.need();
       int number = batch.number(new Question(question.query(), need));
-      int row = batch.add(number, ~keyHigh, keyLow, arguments, from, to);
+      int row = batch.add(number, ~keyHigh, keyLow, arguments, from, Epochs.FOREVER);
       if (batch.isMixed()) {
         batch.setPlace(row, new int[] {node});
       }

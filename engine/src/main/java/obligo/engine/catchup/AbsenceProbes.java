@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import obligo.protocol.Answers;
 import obligo.protocol.Coverage;
 import obligo.protocol.Obligations;
@@ -16,41 +17,33 @@ import obligo.protocol.Peers;
  * many nodes it answers for and however many instances await them.
  */
 final class AbsenceProbes {
-  /** The epochs of a node that are of interest. */
-  private record Span(long first, long last) {
-    Span with(Span other) {
-      return new Span(Math.min(first, other.first), Math.max(last, other.last));
-    }
-  }
-
   private final Peers peers;
-  private final Runnable onArrival;
+  private final Consumer<Map<Absence.Source, Long>> onArrival;
+
+  /** The last epoch that each was probed for and had. */
   private final Map<Absence.Source, Long> reached = new HashMap<>();
+
   private Int2ObjectMap<Probe> sent = new Int2ObjectLinkedOpenHashMap<>();
   private Int2ObjectMap<Probe> wanted = new Int2ObjectLinkedOpenHashMap<>();
 
-  /** {@code onArrival} runs when some node has reached an epoch that was wanted of it. */
-  AbsenceProbes(Peers peers, Runnable onArrival) {
+  /** {@code onArrival} takes how far those sources are that have reached their epochs. */
+  AbsenceProbes(Peers peers, Consumer<Map<Absence.Source, Long>> onArrival) {
     this.peers = peers;
     this.onArrival = onArrival;
   }
 
-  /** The last epoch that any of the sources has been found to have, or -1. */
+  /** The last epoch that any of the sources was probed for and had, or -1. */
   long furthestOf(Absence absence) {
-    return absence.sources().stream()
-        .mapToLong(each -> reached.getOrDefault(each, -1L))
-        .max()
-        .orElse(-1);
+    return absence.furthestIn(reached);
   }
 
   /** Has the next {@link #send} ask whether these sources have reached an epoch. */
   void want(Absence absence, long epoch) {
-    var span = new Span(epoch, epoch);
     for (Absence.Source source : absence.sources()) {
       wanted
           .computeIfAbsent(source.participant(), _ -> new Probe(source.participant(), absence))
-          .spans
-          .merge(source.node(), span, Span::with);
+          .epochs
+          .merge(source.node(), epoch, Math::min);
     }
   }
 
@@ -58,7 +51,7 @@ final class AbsenceProbes {
   void send() {
     for (Probe old : sent.values()) {
       Probe next = wanted.get(old.participant);
-      if (next != null && !old.hasArrived && next.spans.equals(old.spans)) {
+      if (next != null && !old.hasArrived && next.epochs.equals(old.epochs)) {
         wanted.put(old.participant, old);
       } else {
         old.inquiry.cancel();
@@ -75,7 +68,7 @@ final class AbsenceProbes {
   private final class Probe implements Peers.Listener {
     private final int participant;
     private final Absence.Probe model;
-    private final SortedMap<Integer, Span> spans = new TreeMap<>();
+    private final SortedMap<Integer, Long> epochs = new TreeMap<>();
     private Peers.Inquiry inquiry = () -> {};
     private boolean hasArrived;
 
@@ -86,8 +79,8 @@ final class AbsenceProbes {
 
     void send() {
       var batch =
-          spans.size() > 1 ? new Obligations() : new Obligations(new int[] {spans.firstKey()});
-      spans.forEach((node, span) -> model.addTo(batch, node, span.first, span.last));
+          epochs.size() > 1 ? new Obligations() : new Obligations(new int[] {epochs.firstKey()});
+      epochs.forEach((node, epoch) -> model.addTo(batch, node, epoch));
       inquiry = peers.ask(participant, batch, this);
     }
 
@@ -96,17 +89,18 @@ final class AbsenceProbes {
       Coverage coverage = answers.coverage();
       Map<Integer, Long> late = new HashMap<>();
       coverage.late().forEach(each -> late.put(each.node(), each.through()));
-      spans.forEach(
-          (node, span) -> {
-            // Coverage says nothing of the epochs that were not asked about.
-            long through = Math.min(late.getOrDefault(node, coverage.through()), span.last);
-            if (through >= span.first) {
-              reached.merge(new Absence.Source(participant, node), through, Math::max);
-              hasArrived = true;
+      Map<Absence.Source, Long> arrived = new HashMap<>();
+      epochs.forEach(
+          (node, epoch) -> {
+            long through = late.getOrDefault(node, coverage.through());
+            if (through >= epoch) {
+              arrived.put(new Absence.Source(participant, node), through);
+              reached.merge(new Absence.Source(participant, node), epoch, Math::max);
             }
           });
-      if (hasArrived) {
-        onArrival.run();
+      if (!arrived.isEmpty()) {
+        hasArrived = true;
+        onArrival.accept(arrived);
       }
     }
 

@@ -10,9 +10,9 @@ import obligo.engine.settler.SettlerLimits;
  * When catch-up pauses, parks and regroups. No verdict depends on these.
  *
  * @param workAStep for each task of a node, in events, obligations or instances
- * @param instancesASlice a huge epoch is declared, and parked instances resume, so many at a time
+ * @param instancesASlice a huge epoch is declared so many at a time
  * @param mostBacklog no more old epochs are opened while so many of their instances await answers,
- *     and no more searches while a router has so many rows to take up
+ *     and no more searches while a router has half as many rows to take up
  * @param absentEpochs a node is absent once an answer is overdue by so many epochs
  * @param graceMs but it always gets so long to answer a job about the past
  * @param handBackBelow an old job hands back what is open once that is under one part in so many.
@@ -36,7 +36,7 @@ public record CatchUpLimits(
       new CatchUpLimits(
           1 << 14,
           1 << 16,
-          1 << 18,
+          1 << 19,
           64,
           2_000,
           16,
@@ -133,7 +133,7 @@ public record CatchUpLimits(
 
   /** So many rows that a router has not answered do not make it late. */
   int fewSearches() {
-    return mostBacklog >> 12;
+    return mostBacklog >> 13;
   }
 
   /** A router whose receipt takes no longer has no queue to speak of. */

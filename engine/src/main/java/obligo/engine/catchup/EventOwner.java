@@ -245,6 +245,11 @@ public final class EventOwner {
     paths.setUnhurried(isUnhurried);
   }
 
+  /** Notes that the monitor has had no time or no room to read all that its peers have sent. */
+  public void noteUnread(long nowMs) {
+    paths.noteUnread(nowMs);
+  }
+
   public long workDone() {
     return workDone + paths.parked.workDone();
   }

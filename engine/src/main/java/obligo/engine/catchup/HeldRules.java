@@ -4,13 +4,17 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import obligo.engine.owner.Handover;
 import obligo.engine.owner.InstanceRoom;
 import obligo.engine.owner.InstanceVisitor;
@@ -32,15 +36,23 @@ final class HeldRules {
 
   private static final int LEAST_HELD_BYTES = 2;
 
+  private static final int RELEASES_A_TURN = 8;
+
+  /** A heavy rule waits for another that is at most so far behind, and has so lately moved. */
+  private static final int NEAR_EPOCHS = 64;
+
+  private static final int MOVING_MS = 8_000;
+
   /** Instances of one epoch that may be opened. Each has its entry above its rule. */
   record Released(long epoch, LongArrayList instances) {
     IntList entriesAndRules() {
-      return IntArrayList.toList(
-          instances
-              .longStream()
-              .sorted()
-              .boxed()
-              .flatMapToInt(each -> IntStream.of((int) (each >>> Integer.SIZE), each.intValue())));
+      instances.sort(null);
+      var pairs = new IntArrayList(2 * instances.size());
+      for (int at = 0; at < instances.size(); at++) {
+        pairs.add((int) (instances.getLong(at) >>> Integer.SIZE));
+        pairs.add((int) instances.getLong(at));
+      }
+      return pairs;
     }
   }
 
@@ -58,13 +70,18 @@ final class HeldRules {
   private final SlowLanes lanes;
   private final InstanceRoom room;
 
+  /** The event type that triggers a rule. */
+  private final Function<Rule, Integer> typeOf;
+
   /** The next to have a turn is first. A rule whose lane is overdue is here even if it has none. */
   private final SequencedMap<Rule, Queue> queues = new LinkedHashMap<>();
 
   private long nowMs;
   private long bytes;
+  private long releases;
 
-  HeldRules(SlowLanes lanes, InstanceRoom room) {
+  HeldRules(SlowLanes lanes, InstanceRoom room, Function<Rule, Integer> typeOf) {
+    this.typeOf = typeOf;
     this.lanes = lanes;
     this.room = room;
   }
@@ -150,30 +167,62 @@ final class HeldRules {
   }
 
   /**
-   * Up to so many instances, of the first epoch of the rule whose turn it is. Other rules that wait
-   * at that epoch come along, so that it is read once.
+   * Up to so many instances of one epoch, of all the rules that wait there. Rules that are opened
+   * together share their obligations, so the one that is furthest behind goes first until it has
+   * joined the others. Now and then each has a turn, lest a long backlog hold up a short one.
    */
   @Nullable Released release(int most) {
-    Rule first =
-        queues.isEmpty()
-            ? null
-            : queues.keySet().stream().filter(this::isReady).findFirst().orElse(null);
-    if (first == null) {
+    Map<Integer, Long> heavy = nextEpochsOfTheHeavy();
+    List<Rule> ready =
+        queues.keySet().stream()
+            .filter(rule -> isReady(rule) && !isJustAheadOf(heavy, rule))
+            .toList();
+    if (ready.isEmpty()) {
       return null;
     }
-    var released = new Released(queueOf(first).runs.getFirst().epoch, new LongArrayList());
-    queues.keySet().stream().filter(this::isReady).forEach(rule -> release(rule, released, most));
-    queues.putLast(first, queueOf(first));
-
+    Rule first = ready.getFirst();
+    if (++releases % RELEASES_A_TURN == 0) {
+      queues.putLast(first, queueOf(first));
+    } else {
+      first = Collections.min(ready, Comparator.comparingLong(this::nextEpochOf));
+    }
+    var released = new Released(nextEpochOf(first), new LongArrayList());
+    List<Rule> together =
+        queues.keySet().stream()
+            .filter(rule -> mayGoAlong(rule) && nextEpochOf(rule) == released.epoch)
+            .toList();
+    long waiting = together.stream().mapToLong(rule -> queueOf(rule).runs.getFirst().size()).sum();
+    for (Rule rule : together) {
+      // Each gives the same part of its own, so that an event's instances mostly stay together.
+      long share = Math.ceilDiv((long) queueOf(rule).runs.getFirst().size() * most, waiting);
+      release(rule, released, released.instances.size() + share);
+    }
     return released;
   }
 
-  private void release(Rule rule, Released released, int most) {
+  /** By event type, the first epoch that waits of any rule that is heavy, and is getting on. */
+  private Map<Integer, Long> nextEpochsOfTheHeavy() {
+    return queues.keySet().stream()
+        .filter(rule -> mayGoAlong(rule) && room.isHeavy(rule))
+        .filter(rule -> queueOf(rule).movedAtMs > nowMs - MOVING_MS)
+        .collect(Collectors.toMap(typeOf, this::nextEpochOf, Math::min));
+  }
+
+  /** If each took its room as that came free, heavy rules would stay apart for good. */
+  private boolean isJustAheadOf(Map<Integer, Long> heavy, Rule rule) {
+    long lead = nextEpochOf(rule) - heavy.getOrDefault(typeOf.apply(rule), Epochs.FOREVER);
+    return lead > 0 && lead <= NEAR_EPOCHS && room.isHeavy(rule);
+  }
+
+  private long nextEpochOf(Rule rule) {
+    return queueOf(rule).runs.getFirst().epoch;
+  }
+
+  private void release(Rule rule, Released released, long most) {
     Queue queue = queueOf(rule);
     HeldRun run = queue.runs.getFirst();
     bytes -= run.bytes();
-    while (run.epoch == released.epoch
-        && run.size() > 0
+    while (run.size() > 0
         && released.instances.size() < most
         && room.admit(rule.version(), rule.number())) {
       released.instances.add((long) run.take() << Integer.SIZE | rule.number());
@@ -187,7 +236,11 @@ final class HeldRules {
   }
 
   private boolean isReady(Rule rule) {
-    return !queueOf(rule).runs.isEmpty() && !lanes.isWaiting(rule) && room.hasPlentyFor(rule);
+    return mayGoAlong(rule) && room.hasPlentyFor(rule);
+  }
+
+  private boolean mayGoAlong(Rule rule) {
+    return !queueOf(rule).runs.isEmpty() && !lanes.isWaiting(rule);
   }
 
   private Queue queueOf(Rule rule) {

@@ -85,6 +85,9 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
   /** No instance can be parked until this epoch is overdue. */
   private long firstWindowEnd = -1;
 
+  /** Nor until this time. */
+  private long parkAtMs = Long.MIN_VALUE;
+
   /** The durable path has been offered every instance before this epoch. */
   private long firstUnoffered = Epochs.FOREVER;
 
@@ -109,7 +112,8 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
     return firstEpoch;
   }
 
-  int size() {
+  @Override
+  public int size() {
     return rows.size();
   }
 
@@ -228,11 +232,9 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
   }
 
   @Override
-  public void forEachOpen(Visitor visitor) {
-    for (int row = 0; row < rows.size(); row++) {
-      if (rows.isOpen(row)) {
-        visitor.visit(rows.rule[row].number(), lookups.matchesOf(row));
-      }
+  public void visitIfOpen(int row, Visitor visitor) {
+    if (rows.isOpen(row)) {
+      visitor.visit(rows.rule[row].number(), lookups.matchesOf(row));
     }
   }
 
@@ -375,9 +377,11 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
 
   /** Parks the instances that await only windows which ended before this epoch. */
   void park(long overdueBefore, ParkedInstances parked) {
-    if (overdueBefore <= firstWindowEnd) {
+    long nowMs = owner.clock().getAsLong();
+    if (overdueBefore <= firstWindowEnd || nowMs < parkAtMs) {
       return;
     }
+    parkAtMs = nextWalkMs(nowMs);
     firstWindowEnd = Epochs.FOREVER;
     for (int row = 0; row < rows.size(); row++) {
       if (!rows.isOpen(row) || patient.get(row)) {

@@ -18,9 +18,7 @@ import obligo.engine.owner.SlowLanes.Rule;
 import obligo.engine.owner.Waits;
 import obligo.engine.rules.Plans;
 import obligo.engine.rules.RecentPast;
-import obligo.language.Trigger;
 import obligo.model.Epochs;
-import obligo.planner.RulePlan;
 import obligo.protocol.Answers;
 import obligo.protocol.Coverage;
 import obligo.protocol.Peers;
@@ -96,7 +94,7 @@ final class Overflows {
     boolean isLong = first < longBefore;
     long needed = isLong ? first + LONGEST_NEAR_WINDOW : nextEpoch - 1 - Waits.OVERDUE_EPOCHS;
     boolean wouldHelp = goOn(needed, isLong);
-    Set<Integer> types = waiting.keySet().stream().map(this::typeOf).collect(toUnmodifiableSet());
+    Set<Integer> types = waiting.keySet().stream().map(owner::typeOf).collect(toUnmodifiableSet());
     Shortage shortage = late.isEmpty() ? Shortage.INSTANCES : Shortage.PEERS_TIME;
     return wouldHelp ? new Overflow(types, isLong, shortage) : Overflow.NONE;
   }
@@ -164,15 +162,8 @@ final class Overflows {
   }
 
   private boolean isNear(Rule rule) {
-    return Plans.allLookups(planOf(rule)).allMatch(each -> each.last() <= LONGEST_NEAR_WINDOW);
-  }
-
-  private int typeOf(Rule rule) {
-    return ((Trigger.OnEvent) planOf(rule).source().trigger()).type().id();
-  }
-
-  private RulePlan planOf(Rule rule) {
-    return owner.plans().version(rule.version()).rule(rule.number());
+    return Plans.allLookups(owner.planOf(rule))
+        .allMatch(each -> each.last() <= LONGEST_NEAR_WINDOW);
   }
 
   /** How far one node is known to be. */

@@ -7,9 +7,11 @@ import obligo.engine.owner.SlowLanes;
 import obligo.engine.parallel.Parallelism;
 import obligo.engine.paths.PathMeter;
 import obligo.engine.rules.Plans;
+import obligo.language.Trigger;
 import obligo.logic.Evaluator;
 import obligo.logic.Facts;
 import obligo.model.Layout;
+import obligo.planner.RulePlan;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Peers;
 import obligo.verdicts.pending.PendingInstances;
@@ -36,4 +38,14 @@ record OwnerContext(
     LongSupplier clock,
     CatchUpLimits limits,
     Parallelism parallelism,
-    PathMeter paths) {}
+    PathMeter paths) {
+
+  RulePlan planOf(SlowLanes.Rule rule) {
+    return plans.version(rule.version()).rule(rule.number());
+  }
+
+  /** The event type that triggers a rule. */
+  int typeOf(SlowLanes.Rule rule) {
+    return ((Trigger.OnEvent) planOf(rule).source().trigger()).type().id();
+  }
+}

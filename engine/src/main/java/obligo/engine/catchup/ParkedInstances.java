@@ -2,7 +2,6 @@ package obligo.engine.catchup;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -70,9 +69,6 @@ final class ParkedInstances {
   private final Predicate<Awaited> isWithASlowRouter;
   private final Predicate<Absence> isOnlySlow;
 
-  /** After so many have been resumed, the nodes must show that they have reached the next. */
-  private final int instancesASlice;
-
   private final Map<Set<Absence.Source>, Waiting> bySources = new LinkedHashMap<>();
   private final Map<List<Awaited.Nodes>, Place> placesOfThisRound = new HashMap<>();
 
@@ -87,12 +83,8 @@ final class ParkedInstances {
   private long workDone;
 
   ParkedInstances(
-      Peers peers,
-      Predicate<Awaited> isWithASlowRouter,
-      Predicate<Absence> isOnlySlow,
-      int instancesASlice) {
+      Peers peers, Predicate<Awaited> isWithASlowRouter, Predicate<Absence> isOnlySlow) {
     this.isOnlySlow = isOnlySlow;
-    this.instancesASlice = instancesASlice;
     this.isWithASlowRouter = isWithASlowRouter;
     probes = new AbsenceProbes(peers, this::resumeWhatIsReached);
   }
@@ -104,6 +96,7 @@ final class ParkedInstances {
   boolean offer(OpenInstance instance, List<Awaited> awaited) {
     List<Awaited.Nodes> nodes = new ArrayList<>(awaited.size());
     long from = Epochs.FOREVER;
+    boolean searches = false;
     workDone++;
     for (Awaited each : awaited) {
       if (isWithASlowRouter.test(each)) {
@@ -111,10 +104,12 @@ final class ParkedInstances {
       }
       nodes.add(each.nodes());
       from = Math.min(from, each.firstUnanswered());
+      searches |= each.batch().obligations().nodesOf(each.row()).length > 1;
     }
     Place place = placesOfThisRound.computeIfAbsent(nodes, _ -> placeFor(Absence.of(awaited)));
     if (from > place.reached) {
       place.waiting.add(instance, from);
+      place.waiting.hasSearches |= searches;
     }
     return from > place.reached;
   }
@@ -137,11 +132,9 @@ final class ParkedInstances {
     }
   }
 
-  private void resumeWhatIsReached() {
-    bySources
-        .values()
-        .removeIf(
-            each -> each.from <= probes.furthestOf(each.absence) && each.resume(instancesASlice));
+  /** All that await a node resume together, so that each of their epochs is read once. */
+  private void resumeWhatIsReached(Map<Absence.Source, Long> arrived) {
+    bySources.values().removeIf(each -> each.resume(each.absence.furthestIn(arrived)));
     areProbesStale = true;
     probe();
   }
@@ -160,6 +153,11 @@ final class ParkedInstances {
   void resumeAll() {
     bySources.values().removeIf(each -> each.resume(Long.MAX_VALUE));
     probe();
+  }
+
+  /** Whether any of them searches a group. */
+  boolean hasSearches() {
+    return bySources.values().stream().anyMatch(each -> each.hasSearches);
   }
 
   boolean hasResumed() {
@@ -240,6 +238,7 @@ final class ParkedInstances {
     private final Absence absence;
     private final NavigableMap<Long, Epoch> epochs = new TreeMap<>();
     private long from = Epochs.FOREVER;
+    private boolean hasSearches;
 
     Waiting(Absence absence) {
       this.absence = absence;
@@ -255,19 +254,18 @@ final class ParkedInstances {
       from = Math.min(from, awaitedFrom);
     }
 
-    /** Returns whether none is left. */
-    boolean resume(long mostInstances) {
-      long taken = 0;
-      // What was probed for comes first. It cannot be parked again, so each probe is progress.
-      for (Epoch first :
-          epochs.values().stream().sorted(Comparator.comparingLong(each -> each.from)).toList()) {
-        if (taken >= mostInstances) {
-          break;
+    /** Resumes the epochs that await no later one than this. Returns whether none is left. */
+    boolean resume(long reached) {
+      if (reached < from) {
+        return false;
+      }
+      for (var each = epochs.values().iterator(); each.hasNext(); ) {
+        Epoch parked = each.next();
+        if (parked.from <= reached) {
+          each.remove();
+          epochCount--;
+          epochIn(resumed, parked.epoch).entriesAndRules.addAll(parked.entriesAndRules);
         }
-        epochs.remove(first.epoch);
-        epochCount--;
-        epochIn(resumed, first.epoch).entriesAndRules.addAll(first.entriesAndRules);
-        taken += first.size();
       }
       return review();
     }

@@ -15,6 +15,7 @@ import obligo.engine.live.LiveContext;
 import obligo.engine.live.LivePath;
 import obligo.engine.owner.AskedBatch;
 import obligo.engine.owner.Awaited;
+import obligo.engine.owner.Census;
 import obligo.engine.owner.Handover;
 import obligo.engine.owner.InstanceHolder;
 import obligo.engine.owner.InstanceRoom;
@@ -36,15 +37,22 @@ final class Paths {
   /** The wait for a swap grows to so many times its first length, since answers may take longer. */
   private static final int LONGEST_SWAP = 16;
 
+  /** A backlog drains if one part in so many of the instances in the heap is decided meanwhile. */
+  private static final int DRAINED_PART = 64;
+
   /** The part of the room for open instances that parked ones may take besides. */
   private static final double MOST_PARKED = 0.125;
 
   private static final int PARKED_FOR_A_LASTING_ONE = 4;
 
+  /** In a backlog, the store makes room only if one instance in so many is of a lasting rule. */
+  private static final int LASTING_PART = 16;
+
   final Jobs jobs;
   final ParkedInstances parked;
   final HeldRules held;
   final SlowLanes lanes;
+  private final OwnerContext owner;
   private final LivePath live;
   private final Overflows overflows;
 
@@ -64,10 +72,12 @@ final class Paths {
   private int versionSeen;
   private long reviewAtMs = Long.MIN_VALUE;
   private long parkedAtMs = Long.MIN_VALUE;
+  private long unreadAtMs = Long.MIN_VALUE;
   private long turn;
   private long handedOverBefore;
   private long declaredBefore;
-  private long declaredAtMs;
+  private long openAtLastMove;
+  private long movedAtMs;
   private long nowMs;
   private boolean isUnhurried;
   private boolean isShort;
@@ -76,8 +86,12 @@ final class Paths {
   private Overflow overflow = Overflow.NONE;
   private long endlessCountedMs = Long.MIN_VALUE;
   private long endless;
-  private long countLastingAtMs = Long.MIN_VALUE;
+  private long recountAtMs = Long.MIN_VALUE;
+
+  /** As of the last count, the instances of lasting rules, and the others that are not young. */
   private long lasting;
+
+  private long oldAndBrief;
 
   /** How often it has swapped since nothing was held. */
   private int swaps;
@@ -88,6 +102,7 @@ final class Paths {
       SlowPeers slowPeers,
       SendWindow window,
       WaitingSearches searches) {
+    this.owner = owner;
     this.window = window;
     this.searches = searches;
     this.durable = durable;
@@ -99,13 +114,9 @@ final class Paths {
     lanes = owner.lanes();
     jobs = new Jobs(owner);
     parked =
-        new ParkedInstances(
-            owner.peers(),
-            window::isWithASlowRouter,
-            slowPeers::includesAnyOf,
-            limits.instancesASlice());
+        new ParkedInstances(owner.peers(), window::isWithASlowRouter, slowPeers::includesAnyOf);
     room = owner.room();
-    held = new HeldRules(lanes, room);
+    held = new HeldRules(lanes, room, owner::typeOf);
     var shared =
         new LiveContext(
             owner.layout(),
@@ -153,8 +164,10 @@ final class Paths {
       // To ask again costs more than to go on waiting. So while there is room, a mere pause parks
       // nothing.
       long absentBefore = overdueBefore - (room.needsReview() ? 0 : limits.absentEpochs());
+      // Silence says nothing of a peer while its answers may be waiting here, unread.
+      absentBefore = unreadAtMs > nowMs - limits.graceMs() ? -1 : absentBefore;
       Predicate<InstanceHolder> mayStay = room.isHalfFull() ? _ -> false : this::awaitsASlowPeer;
-      live.park(nowMs - jobs.patienceMs(), absentBefore, this::awaitsASlowPeer);
+      live.park(nowMs - jobs.patienceMs(), absentBefore, this::awaitsASlowPeer, nowMs);
       live.handOnStragglers(nowMs - limits.handBackAfterMs(), limits.handBackBelow(), mayStay);
       jobs.review(absentBefore, parked, mayStay);
       parkedAtMs = parked.firstEpoch() < Epochs.FOREVER ? nowMs : parkedAtMs;
@@ -179,49 +192,59 @@ final class Paths {
         || holder.awaitedByOne().stream().anyMatch(window::isWithASlowRouter);
   }
 
-  /**
-   * An instance costs far more to store and to bring back than to keep parked, but it holds the
-   * journals meanwhile. So parked ones go to the store only if they have waited long, if room is
-   * short, or if they are few for another reason than that they are returning.
-   */
-  private boolean shouldKeepParked(long nextEpoch) {
-    return parked.firstEpoch() < Epochs.FOREVER
-        && parked.firstEpoch() >= nextEpoch - limits.longestParkedEpochs()
-        && !isShort
-        && held.isEmpty()
-        && !room.isHalfFull()
-        && parkedPart <= MOST_PARKED
-        && ((keepsParked && jobs.hasSeenAReturn()) || !areFew(parked.size()));
+  /** Whether instances are open because some peer is behind, and that peer is getting on. */
+  private boolean isBacklogMoving() {
+    return !slowPeers.isEmpty() || !searches.isEmpty() || jobs.hasSeenAReturn();
   }
 
-  /**
-   * The store takes epochs in order, so lasting instances wait behind parked ones, and stay in the
-   * heaps of their settlers.
-   */
-  private boolean areFew(long parkedOnes) {
-    if (parkedOnes <= limits.fewParked()) {
-      return true;
-    } else if (nowMs >= countLastingAtMs) {
-      countLastingAtMs = nowMs + limits.handBackAfterMs(); // A count visits every open instance.
-      lasting = sumOf(openByRule(), durable::takesSoon);
-    }
-    return parkedOnes <= PARKED_FOR_A_LASTING_ONE * lasting;
-  }
-
-  private Object2LongMap<SlowLanes.Rule> openByRule() {
+  private Object2LongMap<SlowLanes.Rule> openByRule(long startedByMs) {
     var counts = new Object2LongOpenHashMap<SlowLanes.Rule>();
-    for (InstanceHolder each : holders()) {
-      each.forEachOpen((rule, _) -> counts.addTo(new SlowLanes.Rule(each.version(), rule), 1));
-    }
+    Census.take(
+        holders().stream().filter(each -> each.startedMs() <= startedByMs).toList(),
+        _ -> 0,
+        (holder, rule, open, _) -> counts.addTo(new SlowLanes.Rule(holder.version(), rule), open));
     held.forEach(counts::addTo);
     return counts;
   }
 
-  private long sumOf(Object2LongMap<SlowLanes.Rule> counts, Predicate<RulePlan> rules) {
+  private long countOpen(long startedByMs, Predicate<RulePlan> rules) {
+    Object2LongMap<SlowLanes.Rule> counts = openByRule(startedByMs);
     return counts.keySet().stream()
-        .filter(rule -> rules.test(planOf(rule)))
+        .filter(rule -> rules.test(owner.planOf(rule)))
         .mapToLong(counts::getLong)
         .sum();
+  }
+
+  /**
+   * An instance costs far more to store and to bring back than to keep parked, and takes all the
+   * open instances of its epoch along. But it holds the journals meanwhile, and the store takes
+   * epochs in order. So parked ones go there only if they have waited long or take much heap. While
+   * no peer is merely slow, they also go if room is short, or if that is cheap.
+   */
+  private boolean shouldKeepParked(long nextEpoch) {
+    if (parked.firstEpoch() == Epochs.FOREVER
+        || parked.firstEpoch() < nextEpoch - limits.longestParkedEpochs()
+        || parkedPart > MOST_PARKED) {
+      return false;
+    } else if (isBacklogMoving()) {
+      return true;
+    }
+    recountIfDue();
+    long brief = Math.max(parked.size(), oldAndBrief);
+    // To store even one search has all the members of its group feed their keepers.
+    boolean areFew = brief <= limits.fewParked() && !parked.hasSearches();
+    boolean holdUpLastingOnes =
+        brief <= PARKED_FOR_A_LASTING_ONE * lasting
+            || (lasting > 0 && (!held.isEmpty() || room.isHalfFull()));
+    return !isShort && !areFew && !holdUpLastingOnes;
+  }
+
+  private void recountIfDue() {
+    if (nowMs >= recountAtMs) {
+      recountAtMs = nowMs + limits.graceMs();
+      lasting = countOpen(nowMs, durable::takesSoon);
+      oldAndBrief = countOpen(nowMs - limits.handBackAfterMs(), rule -> !durable.takesSoon(rule));
+    }
   }
 
   /** The heap that waiting instances take, as a part of the room for open ones. */
@@ -233,10 +256,21 @@ final class Paths {
     return overflow;
   }
 
+  void noteUnread(long timeMs) {
+    unreadAtMs = timeMs;
+  }
+
   /** See {@link Handover#noteShortage}. */
   void noteShortage(boolean lacksRoom) {
     isShort = lacksRoom;
-    durable.noteShortage(lacksRoom);
+    if (isBacklogMoving()) {
+      recountIfDue();
+    }
+    boolean wouldHelp =
+        !isBacklogMoving()
+            || (!keepsParked && parked.size() > 0)
+            || LASTING_PART * lasting >= pending.openInstances();
+    durable.noteShortage(lacksRoom && wouldHelp);
   }
 
   /** Whether instances have lately been parked. The store may have taken them since. */
@@ -249,7 +283,7 @@ final class Paths {
     return mayRunShort() && room.hasGrownMuch();
   }
 
-  /** A count visits every open instance, and is of no use while no rule is near waiting. */
+  /** A count is of no use while no rule is near waiting. */
   private boolean mayRunShort() {
     return room.needsReview() && !(held.isEmpty() && room.hasSlack());
   }
@@ -292,16 +326,20 @@ final class Paths {
   /**
    * While epochs are declared, windows end and the store takes the others, so held instances just
    * wait for room. Without new epochs no room need ever come, though the saved events may decide
-   * them. They then change places with the open instances of their rules.
+   * them. They then change places with the open instances of their rules. That asks everything
+   * again, so it is never done while a backlog drains.
    */
   private void swapIfStandingStill() {
-    if (declaredBefore < pending.firstUndeclared()) {
+    long open = holders().stream().mapToLong(InstanceHolder::open).sum();
+    boolean isDraining = openAtLastMove - pending.openInstances() > open / DRAINED_PART;
+    if (declaredBefore < pending.firstUndeclared() || isDraining) {
       declaredBefore = pending.firstUndeclared();
-      declaredAtMs = nowMs;
+      openAtLastMove = pending.openInstances();
+      movedAtMs = nowMs;
     }
     swaps = held.isEmpty() ? 0 : swaps;
     long sinceMs = nowMs - (long) limits.handBackAfterMs() * Math.min(1 + swaps, LONGEST_SWAP);
-    if (held.isEmpty() || declaredAtMs > sinceMs) {
+    if (held.isEmpty() || movedAtMs > sinceMs) {
       return;
     }
     List<InstanceHolder> inTheWay =
@@ -409,8 +447,8 @@ final class Paths {
     if (nowMs >= endlessCountedMs + limits.graceMs()) {
       endlessCountedMs = nowMs;
       endless =
-          sumOf(
-              openByRule(),
+          countOpen(
+              nowMs,
               rule -> Plans.allLookups(rule).anyMatch(lookup -> lookup.last() >= Epochs.FOREVER));
     }
     return 2 * endless > pending.openInstances();
@@ -450,11 +488,7 @@ final class Paths {
   }
 
   private String nameOf(SlowLanes.Rule rule) {
-    return planOf(rule).source().name();
-  }
-
-  private RulePlan planOf(SlowLanes.Rule rule) {
-    return plans.version(rule.version()).rule(rule.number());
+    return owner.planOf(rule).source().name();
   }
 
   /** Has taken all the instances that are here. */

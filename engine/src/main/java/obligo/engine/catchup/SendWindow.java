@@ -2,6 +2,7 @@ package obligo.engine.catchup;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * window. Searches that are on time want no receipt, until the router's answers are late.
  */
 final class SendWindow implements Peers {
-  /** Each counts its own epochs, so that neither takes the other's part of the window. */
+  /** Each has a window of its own, so that neither waits behind the other. */
   enum Stream {
     /** Instances that this monitor has declared, and opens for the first time. */
     NEW,
@@ -44,7 +45,11 @@ final class SendWindow implements Peers {
   private final Int2ObjectMap<Router> routers = new Int2ObjectLinkedOpenHashMap<>();
   private final long[] opened = new long[STREAMS];
   private final boolean[] isClosed = new boolean[STREAMS];
-  private long searches;
+
+  /** What is asked counts for the stream that has last opened an epoch. */
+  private Stream asking = Stream.NEW;
+
+  private long searchCount;
   private long present;
   private long nowMs;
 
@@ -71,7 +76,7 @@ final class SendWindow implements Peers {
     int part = isClosed[at] ? 2 : 1;
     isClosed[at] = false;
     for (Router router : routers.values()) {
-      isClosed[at] |= router.isFull(at, part) && !router.isAbsent();
+      isClosed[at] |= router.queues[at].isFull(part) && !router.isAbsent();
     }
     return !isClosed[at];
   }
@@ -79,13 +84,14 @@ final class SendWindow implements Peers {
   /** Notes that an epoch, or a slice of one, is being opened. */
   void advance(Stream stream) {
     opened[stream.ordinal()]++;
+    asking = stream;
   }
 
   /** Whether an answer is lacking for no node that was named, from a router that is behind. */
   boolean isWithASlowRouter(Awaited awaited) {
     Router router =
         awaited.batch().through() < awaited.to() ? routers.get(awaited.participant()) : null;
-    return router != null && !router.unreceipted.isEmpty() && !router.isAbsent();
+    return router != null && router.owesAReceipt() && !router.isAbsent();
   }
 
   @Override
@@ -97,7 +103,7 @@ final class SendWindow implements Peers {
     var search = new Search(routers.computeIfAbsent(participant, Router::new), batch, watched);
     Inquiry inquiry = peers.ask(participant, batch, search);
     return () -> {
-      search.router.forget(search);
+      var _ = search.queue.remove(search);
       inquiry.cancel();
     };
   }
@@ -120,16 +126,9 @@ final class SendWindow implements Peers {
   /** What the owner knows of one router. */
   private final class Router {
     private final boolean isOfOwnHub;
-    private final NavigableSet<Search> unreceipted =
-        new TreeSet<>(Comparator.comparingLong(search -> search.number));
-    private long unreceiptedRows;
+    private final Unreceipted[] queues = new Unreceipted[STREAMS];
 
-    /** How many epochs may be opened beyond the first of those. */
-    private long width = limits.windowEpochs();
-
-    private long receiptAtMs;
-
-    /** The search that it is timed by, until that or a later one has its first answer. */
+    /** The new search that it is timed by, until that or a later one has its first answer. */
     private @Nullable Search sample;
 
     private long sampleDue;
@@ -142,20 +141,11 @@ final class SendWindow implements Peers {
 
     Router(int participant) {
       isOfOwnHub = layout.partitionOf(participant) == ownPartition;
+      Arrays.setAll(queues, Unreceipted::new);
     }
 
-    /** Whether one part in so many of its window is taken. */
-    boolean isFull(int stream, int part) {
-      return !unreceipted.isEmpty()
-          && (part * (opened[stream] - unreceipted.first().openedBefore[stream]) >= width
-              || part * unreceiptedRows >= limits.mostBacklog());
-    }
-
-    /** A thin flow is never late, since it loads no router. */
-    boolean isLate() {
-      return sample != null
-          && present - sampleDue > limits.windowEpochs() / 2
-          && rowsSinceSample >= limits.fewSearches();
+    boolean owesAReceipt() {
+      return Arrays.stream(queues).anyMatch(queue -> !queue.searches.isEmpty());
     }
 
     /**
@@ -167,47 +157,70 @@ final class SendWindow implements Peers {
       return heardAtMs <= sinceMs && (!isOfOwnHub || refusedAtMs > sinceMs);
     }
 
-    void add(Search search, Obligations batch) {
+    /** Has a new search ask for a receipt if answers are late. A thin flow loads no router. */
+    void time(Search search, Obligations batch) {
       if (sample == null) {
-        heardAtMs = unreceipted.isEmpty() ? nowMs : heardAtMs;
         sample = search;
         sampleDue =
             Math.clamp(new DueEpochs(batch).after(-1), present, present + limits.absentEpochs());
         rowsSinceSample = 0;
       }
       rowsSinceSample += search.rows;
-      if (isLate()) {
+      if (present - sampleDue > limits.windowEpochs() / 2
+          && rowsSinceSample >= limits.fewSearches()) {
         batch.setOverdue();
       }
-      width = nowMs - receiptAtMs > limits.graceMs() ? limits.windowEpochs() : width;
+    }
+  }
+
+  /** The searches of one stream for which one router owes receipts. */
+  private final class Unreceipted {
+    private final int stream;
+    private final NavigableSet<Search> searches =
+        new TreeSet<>(Comparator.comparingLong(search -> search.number));
+    private long rows;
+
+    /** How many epochs may be opened beyond the first of them. */
+    private long width = limits.windowEpochs();
+
+    private long receiptAtMs;
+
+    Unreceipted(int stream) {
+      this.stream = stream;
     }
 
-    void expectReceipt(Search search) {
-      if (search.wantsAReceipt && unreceipted.add(search)) {
-        unreceiptedRows += search.rows;
+    /** Whether one part in so many of its window is taken. */
+    boolean isFull(int part) {
+      return !searches.isEmpty()
+          && (part * epochsAfter(searches.first()) >= width
+              || part * rows >= limits.mostBacklog() / 2);
+    }
+
+    private long epochsAfter(Search search) {
+      return opened[stream] - search.openedBefore;
+    }
+
+    void add(Search search) {
+      if (search.wantsAReceipt && searches.add(search)) {
+        rows += search.rows;
+        width = nowMs - receiptAtMs > limits.graceMs() ? limits.windowEpochs() : width;
       }
     }
 
     /** A prompt receipt shows that the router could take more, and a late one that it cannot. */
-    void noteFirstAnswer(Search search) {
-      sample = sample == null || sample.number <= search.number ? null : sample;
-      if (forget(search)) {
+    void noteAnswer(Search search) {
+      if (remove(search)) {
         receiptAtMs = nowMs;
-        long ahead = 0;
-        for (int stream = 0; stream < STREAMS; stream++) {
-          ahead = Math.max(ahead, opened[stream] - search.openedBefore[stream]);
-        }
         width =
             nowMs - search.askedAtMs <= limits.promptReceiptMs()
-                ? Math.clamp(2 * ahead, width, WIDEST)
+                ? Math.clamp(2 * epochsAfter(search), width, WIDEST)
                 : Math.max(limits.windowEpochs(), width / 2);
       }
     }
 
-    /** Returns whether it was waiting for a receipt. */
-    boolean forget(Search search) {
-      boolean wasThere = search.wantsAReceipt && unreceipted.remove(search);
-      unreceiptedRows -= wasThere ? search.rows : 0;
+    boolean remove(Search search) {
+      boolean wasThere = search.wantsAReceipt && searches.remove(search);
+      rows -= wasThere ? search.rows : 0;
       return wasThere;
     }
   }
@@ -215,9 +228,10 @@ final class SendWindow implements Peers {
   /** A batch that asks a router about a group. */
   private final class Search implements Listener {
     private final Router router;
+    private final Unreceipted queue;
     private final Listener listener;
-    private final long number = searches++;
-    private final long[] openedBefore = opened.clone();
+    private final long number = searchCount++;
+    private final long openedBefore = opened[asking.ordinal()];
     private final long askedAtMs = nowMs;
     private final int rows;
     private final boolean wantsAReceipt;
@@ -229,10 +243,16 @@ final class SendWindow implements Peers {
     Search(Router router, Obligations batch, Listener listener) {
       this.router = router;
       this.listener = listener;
+      queue = router.queues[asking.ordinal()];
       rows = batch.size();
-      router.add(this, batch);
+      if (router.sample == null && !router.owesAReceipt()) {
+        router.heardAtMs = nowMs;
+      }
+      if (asking == Stream.NEW) {
+        router.time(this, batch);
+      }
       wantsAReceipt = batch.wantsAReceipt();
-      router.expectReceipt(this);
+      queue.add(this);
     }
 
     @Override
@@ -252,7 +272,9 @@ final class SendWindow implements Peers {
       router.heardAtMs = isNews ? nowMs : router.heardAtMs;
       if (!isAnswered) {
         isAnswered = true;
-        router.noteFirstAnswer(this);
+        router.sample =
+            router.sample == null || router.sample.number <= number ? null : router.sample;
+        queue.noteAnswer(this);
       }
     }
 
@@ -274,8 +296,8 @@ final class SendWindow implements Peers {
     private void beginAgain() {
       isAnswered = false;
       hasNews = false;
-      router.width = limits.windowEpochs();
-      router.expectReceipt(this);
+      queue.width = limits.windowEpochs();
+      queue.add(this);
     }
   }
 }

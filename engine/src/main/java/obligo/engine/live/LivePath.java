@@ -253,13 +253,16 @@ public final class LivePath {
   }
 
   /** Parks what was opened by this time, and awaits only windows that ended before this epoch. */
-  public void park(long openedByMs, long overdueBefore, Predicate<InstanceHolder> mayStay) {
+  public void park(
+      long openedByMs, long overdueBefore, Predicate<InstanceHolder> mayStay, long nowMs) {
     openInboxes();
     for (Slab slab : slabs) {
       if (slab.startedMs <= openedByMs
           && slab.firstWindowEnd < overdueBefore
+          && slab.parkAtMs <= nowMs
           && !mayStay.test(slab)) {
         slab.firstWindowEnd = Epochs.FOREVER;
+        slab.parkAtMs = slab.nextWalkMs(nowMs);
         openIn(slab).forEach(instance -> park(slab, instance, overdueBefore));
       }
     }

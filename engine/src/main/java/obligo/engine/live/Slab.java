@@ -89,6 +89,9 @@ final class Slab implements InstanceHolder {
   /** No instance is parked until this epoch is overdue. */
   long firstWindowEnd;
 
+  /** Nor until this time. */
+  long parkAtMs = Long.MIN_VALUE;
+
   /** Whether the durable path has been offered its instances. */
   boolean isOffered;
 
@@ -156,7 +159,8 @@ final class Slab implements InstanceHolder {
     readers = new int[batches.length];
   }
 
-  int size() {
+  @Override
+  public int size() {
     return size;
   }
 
@@ -241,17 +245,15 @@ final class Slab implements InstanceHolder {
   }
 
   @Override
-  public void forEachOpen(Visitor visitor) {
-    for (int instance = 0; instance < size; instance++) {
-      if (isOpen(instance)) {
-        int matches = 0;
-        for (int link = firstLink(instance); link < endOfLinks(instance); link++) {
-          SlabBatch batch = batchOf(link);
-          matches += batch == null ? 0 : batch.matchesOf(obligationOf(link));
-        }
-        for (int each = instance; each != NONE; each = nextTwin(each)) {
-          visitor.visit(rule(instance), each == instance ? matches : 0);
-        }
+  public void visitIfOpen(int instance, Visitor visitor) {
+    if (isOpen(instance)) {
+      int matches = 0;
+      for (int link = firstLink(instance); link < endOfLinks(instance); link++) {
+        SlabBatch batch = batchOf(link);
+        matches += batch == null ? 0 : batch.matchesOf(obligationOf(link));
+      }
+      for (int each = instance; each != NONE; each = nextTwin(each)) {
+        visitor.visit(rule(instance), each == instance ? matches : 0);
       }
     }
   }

@@ -156,6 +156,12 @@ public final class InstanceRoom {
     return limit - bytes - (leavesSome ? limit / RESERVED_PART : 0);
   }
 
+  /** Whether a rule takes much of the room, or has mostly old instances there. */
+  public boolean isHeavy(Rule rule) {
+    Use use = uses.get(rule);
+    return use != null && isHeavy(use);
+  }
+
   private boolean isHeavy(Use use) {
     return use.bytes > limit / RESERVED_PART / 2 || 2 * use.oldInstances > use.instances;
   }
@@ -246,7 +252,15 @@ public final class InstanceRoom {
   private void count(List<InstanceHolder> holders, long oldByMs) {
     Map<Rule, Use> before = uses;
     uses = new HashMap<>();
-    holders.forEach(holder -> count(holder, holder.startedMs() <= oldByMs));
+    Census.take(
+        holders,
+        this::bytesOf,
+        (holder, rule, open, taken) -> {
+          Use use = uses.computeIfAbsent(new Rule(holder.version(), rule), _ -> new Use());
+          use.instances += open;
+          use.oldInstances += holder.startedMs() <= oldByMs ? open : 0;
+          use.bytes += taken;
+        });
     before.forEach(
         (rule, was) -> {
           // Each instance that has ended makes it likelier that the next ones are smaller.
@@ -258,19 +272,5 @@ public final class InstanceRoom {
         });
     instances = uses.values().stream().mapToLong(use -> use.instances).sum();
     bytes = uses.values().stream().mapToLong(use -> use.bytes).sum();
-  }
-
-  /** Its bytes are shared out among its open instances, by the matches that they read. */
-  private void count(InstanceHolder holder, boolean isOld) {
-    long[] parts = {0};
-    holder.forEachOpen((_, matches) -> parts[0] += 1L + matches);
-    double bytesAPart = (double) bytesOf(holder) / (double) Math.max(1, parts[0]);
-    holder.forEachOpen(
-        (rule, matches) -> {
-          Use use = uses.computeIfAbsent(new Rule(holder.version(), rule), _ -> new Use());
-          use.instances++;
-          use.oldInstances += isOld ? 1 : 0;
-          use.bytes += (long) (bytesAPart * (1.0 + matches));
-        });
   }
 }

@@ -22,7 +22,9 @@ import obligo.protocol.Question;
 import org.junit.jupiter.api.Test;
 
 class ParkedInstancesTest {
-  private record Probe(int node, long epoch, Peers.Listener listener) {}
+  private static final int ROUTER = 1_000;
+
+  private record Probe(int node, long epoch, Obligations batch, Peers.Listener listener) {}
 
   private final List<Probe> probes = new ArrayList<>();
   private final ParkedInstances parked =
@@ -30,7 +32,7 @@ class ParkedInstancesTest {
           new Peers() {
             @Override
             public Inquiry ask(int participant, Obligations batch, Listener listener) {
-              var probe = new Probe(participant, batch.from(0), listener);
+              var probe = new Probe(participant, batch.from(0), batch, listener);
               probes.add(probe);
               return () -> probes.remove(probe);
             }
@@ -41,8 +43,7 @@ class ParkedInstancesTest {
             }
           },
           _ -> false,
-          _ -> false,
-          100);
+          _ -> false);
 
   @Test
   void eachAbsentNodeIsAskedOnceAndAnyOneBringsTheInstancesBack() {
@@ -91,17 +92,52 @@ class ParkedInstancesTest {
     assertThat(resumed()).containsExactly(10L);
   }
 
+  @Test
+  void onlyTheEpochsThatANodeHasReachedAreResumed() {
+    IntStream.range(10, 20).forEach(epoch -> park(epoch, epoch, 1));
+    probes.getLast().listener().heardSilence(Coverage.of(12));
+
+    assertThat(resumed()).containsExactly(10L, 11L, 12L);
+    assertThat(probes).map(Probe::epoch).containsExactly(13L);
+    assertThat(parked.size()).isEqualTo(7);
+  }
+
+  @Test
+  void aRouterGetsOneProbeWhateverMembersAreAwaited() {
+    for (int first = 0; first < 50; first++) {
+      parkAtTheRouter(10 + first, IntStream.range(first, 300).toArray());
+    }
+
+    assertThat(probes).map(Probe::node).containsExactly(ROUTER);
+    assertThat(probes.getLast().batch().size()).isEqualTo(300);
+  }
+
+  @Test
+  void aMemberThatTheRouterNamesAsLateBringsNothingBack() {
+    parkAtTheRouter(10, 1);
+    parkAtTheRouter(11, 2);
+    probes.getLast().listener().heardSilence(new Coverage(50, List.of(new Coverage.Late(1, 9))));
+
+    assertThat(resumed()).containsExactly(11L);
+    assertThat(probes.getLast().batch().nodes()).containsExactly(1);
+  }
+
+  private void parkAtTheRouter(int epoch, int... place) {
+    var instance = new OpenInstance(epoch, 0, 0, 0, Event.UNDECLARED);
+    assertThat(parked.offer(instance, List.of(awaitingAt(ROUTER, epoch, place)))).isTrue();
+    parked.probe();
+  }
+
+  private static Awaited awaitingAt(int participant, long epoch, int[] place) {
+    var batch = new Obligations(place);
+    int question = batch.number(new Question(new QueryName(1, 2), Need.ANY));
+    batch.add(question, 3, 4, Values.NONE, epoch, epoch);
+    return new Awaited(participant, new AskedBatch(batch, new KeptMatches()), 0, epoch, epoch);
+  }
+
   /** Each node is asked directly. */
   private static List<Awaited> awaiting(int from, int... nodes) {
-    return IntStream.of(nodes)
-        .mapToObj(
-            node -> {
-              var batch = new Obligations(new int[] {node});
-              int question = batch.number(new Question(new QueryName(1, 2), Need.ANY));
-              batch.add(question, 3, 4, Values.NONE, from, from);
-              return new Awaited(node, new AskedBatch(batch, new KeptMatches()), 0, from, from);
-            })
-        .toList();
+    return IntStream.of(nodes).mapToObj(node -> awaitingAt(node, from, new int[] {node})).toList();
   }
 
   private boolean park(int epoch, int from, int... nodes) {

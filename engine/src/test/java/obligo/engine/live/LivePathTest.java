@@ -361,7 +361,7 @@ class LivePathTest {
     var owner =
         new Owner("eventually[0,3] ack(k == r.k) at b", "eventually[0,90] ack(k == r.k) at b");
     owner.open(100, 7);
-    owner.live.park(0, 150, _ -> false);
+    owner.live.park(0, 150, _ -> false, 0);
 
     assertThat(owner.handedOn).extracting(OpenInstance::rule).containsExactly(0);
     assertThat(owner.live.firstOpenEpoch()).isEqualTo(100);

@@ -43,7 +43,7 @@ class OverloadGateTest {
     assertThat(cluster.nextEpoch(A) - cluster.verdicts() / RATE).as("its lead").isLessThan(1_400);
   }
 
-  /** The owner begins to probe once its instances have waited for 30 s, at about epoch 600. */
+  /** The owner probes only for instances that it has opened, and that have waited for 30 s. */
   @Test
   void theProbesOfALargeGroupCostASlowHubLittle() {
     int[] members = IntStream.range(1, 40).toArray();
@@ -62,7 +62,8 @@ class OverloadGateTest {
       cluster.idle(1, members);
     }
 
-    assertThat(probes[0]).isBetween(1L, 32L);
+    assertThat(cluster.nextEpoch(A) - cluster.verdicts() / 50).as("its lag").isGreaterThan(300);
+    assertThat(probes[0]).isLessThanOrEqualTo(32);
   }
 
   @Test

@@ -53,6 +53,37 @@ class SlowPeerTest {
     return cluster.monitor(A).workDone();
   }
 
+  /** The owner's room is full for most of the time, so its rules wait for their turns. */
+  @Test
+  void rulesThatWaitForRoomBehindItStillShareTheirObligations() {
+    var cluster =
+        new SmallCluster(
+            NODES,
+            """
+            rule soon on r: req at a expect eventually[0,30] ack(k == r.k) at b
+            rule single on r: req at a expect count[0,40](ack(k == r.k) at b) <= 1
+            rule exact on r: req at a expect count[0,20](ack(k == r.k) at b) == 1
+            """,
+            Budget.DEFAULT);
+    cluster.failOver(A, Budget.forHeap(16 << 20));
+    cluster.failOver(B, new Capacity(1_000_000, 0, 0, Double.POSITIVE_INFINITY, Long.MAX_VALUE));
+    cluster.failOver(B, new Budget(Budget.DEFAULT.heapBytes(), 2_000));
+    long[] rows = {0};
+    cluster.beforeAnOwnerAsks(batch -> rows[0] += batch.size());
+
+    for (int epoch = 0; epoch < 4 * EPOCHS; epoch++) {
+      long first = (long) RATE * epoch;
+      cluster.seal(A, events(REQ, epoch < EPOCHS ? RATE : 0, i -> first + i));
+      cluster.seal(B, events(ACK, epoch < EPOCHS ? RATE : 0, i -> first + i));
+      cluster.idle(1, C);
+    }
+
+    for (String rule : List.of("soon", "single", "exact")) {
+      assertThat(cluster.verdictsOf(rule)).hasSize(RATE * EPOCHS).containsOnly(Verdict.MET);
+    }
+    assertThat(rows[0]).isLessThan(RATE * EPOCHS * 3 / 2);
+  }
+
   /** Each is met by an ack of its own epoch. The hub ends up over a minute behind. */
   @Test
   void instancesWithNoDeadlineThatOnlyAwaitASlowHubDoNotGoToTheStore() {
