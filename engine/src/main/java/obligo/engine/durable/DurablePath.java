@@ -200,7 +200,11 @@ public final class DurablePath implements Handover {
 
   @Override
   public void noteShortage(boolean isShort) {
-    isHeapShort = isShort || context.peers().hasHandedBack(context.durability().ageEpochs());
+    // In a backlog a router hands back any batch, and keepers would only add to its work.
+    isHeapShort =
+        isShort
+            || (firstUnasked == Epochs.FOREVER
+                && context.peers().hasHandedBack(context.durability().ageEpochs()));
   }
 
   @Override
