@@ -113,6 +113,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [A backlog of lasting instances](a-backlog-of-lasting-instances.md)
 - [What a long deadline costs on the wire](the-cost-of-a-long-deadline.md)
 - [Filtered feeds for keepers](filtered-feeds.md)
+- [One frontier for a group](one-frontier-for-a-group.md)
 - [The figures for deadlines of days](the-figures-for-days.md)
 
 ## Storage and recovery

@@ -13,6 +13,7 @@ No further way to a false verdict was found.
 | `Lookup.waitsForAllNodesAlike` | Each node's own deadline | Only plain counts. All else gets lanes by default. |
 | `Report.merge`, `EpochTotal` | Single events of an epoch | Only if every use of the atom is one summary of one field, and the owner tests nothing. Order against the trigger is tested by the settler first. |
 | `Facts.heard`, `LateNodes` | Punctual nodes | All forms, since every late node is listed. A new slot starts as unanswered. |
+| `NodeGaps`, and the sets of `LateNodes` | Nothing | All forms. A reader that ignored a stretch's set would take its gap to be at every node. `EvaluatorTest` compares them with single gaps. |
 | `NodeCounts` | Nothing for events | It refuses sums of events. With sums of a state, the whole place counts as late. |
 | `Folding` | Settled epochs | All forms. It cuts at the least watermark, turns a gap into "unknown", and divides no total. |
 
@@ -58,6 +59,9 @@ No further way to a false verdict was found.
 | --- | --- | --- |
 | `Heard` | For whom a gap was told | **A bug, now fixed.** One rule's dropped epochs became a gap for all stored instances. |
 | `StoredFacts` | One keeper's matches | Each node's count from the keeper that is further. A member that was left out has answered nothing. |
+| `GroupFrontier`, `KeepersFrontiers` | Nothing | The rows that both keepers have told the same, until either's next news. `KeepersFrontiersTest` compares them with a naive twin. |
+| `Crossings`, `AskedSources.active` | Deadlines that no member has passed, and sources with no news | A mistake would delay. A new monitor reads all, and each save stirs all. |
+| `PastSearch` | Questions to closed members alone | A member counts as answered only by the hubs' coverage or its own. |
 | `Deadlines`, `Judge.setDeadlines` | Wake-ups | A mistake would delay. A gap or a change of rules reviews all rows. |
 | `StoredFolding` | Spent matches | Read only through the residual. With no deadline, the epochs from the trigger's on stay apart. |
 | `ShareFilter`, `FilterRollout` | Keys with no row | A row's past is searched only once its filter is in force. Gaps are not filtered. |
