@@ -38,7 +38,7 @@ public interface Answerer {
 
     /**
      * Sends one more answer and gives the batch up, for want of room. The asker soon asks for the
-     * rest. False if this asker cannot, in which case nothing is sent.
+     * rest, or a router for all of it. False if this asker cannot, in which case nothing is sent.
      */
     default boolean handBack(Supplier<Answers> answers) {
       return false;

@@ -14,14 +14,20 @@ import obligo.model.Epochs;
  *
  * <p>A node's answers also hold nothing beyond their coverage. So if the node restarts they stand,
  * and its successor is asked for the rest. A hub's answers may run ahead of their coverage, and are
- * void if the hub is lost. A settler that finds too many matches at once sends some {@linkplain
- * #isAhead ahead}, but the asker's session keeps those until an answer covers them.
+ * void if the hub is lost, or hands the batch back. A settler that finds too many matches at once
+ * sends some {@linkplain #isAhead ahead}, but the asker's session keeps those until an answer
+ * covers them.
  *
  * @param gaps those that no earlier answer to this batch has told
  */
 public record Answers(Matches matches, List<Gap> gaps, Coverage coverage) {
   public static Answers silence(Coverage coverage) {
     return new Answers(new Matches(), List.of(), coverage);
+  }
+
+  /** Whether it tells nothing at all. */
+  public boolean isEmpty() {
+    return matches.size() == 0 && gaps.isEmpty() && coverage.equals(Coverage.NOTHING);
   }
 
   /** Whether it has a match beyond its coverage. */

@@ -19,8 +19,9 @@ public interface Peers {
     default void handedBack() {}
 
     /**
-     * The hub that was asked is lost. Forget all that it answered: the batch is being asked again
-     * from its start. It is never called for a batch that was asked of a node.
+     * The hub that was asked is lost, or had handed the batch back. Forget all that it answered:
+     * the batch is being asked again from its start. It is never called for a batch that was asked
+     * of a node.
      */
     void voided();
   }

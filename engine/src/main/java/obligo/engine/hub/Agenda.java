@@ -109,6 +109,7 @@ final class Agenda {
 
   private int answered;
   private int endedOfOpen;
+  private long lastEndMs = Long.MIN_VALUE;
   private long overloadedUntilMs = Long.MIN_VALUE;
   private long workDone;
   private long looks;
@@ -191,6 +192,11 @@ final class Agenda {
       awake.forEach(RoutedBatch::answerAhead);
       ofThisRound.subList(answered, ofThisRound.size()).forEach(RoutedBatch::answerAhead);
     }
+  }
+
+  /** When a batch last had its last answer, or was cancelled. */
+  long lastEndMs() {
+    return lastEndMs;
   }
 
   /** The heap that open batches take, by estimate. */
@@ -399,6 +405,7 @@ final class Agenda {
     if (batch.hasEnded() && !hadEnded) {
       batchBytes -= batch.bytes;
       endedOfOpen++;
+      lastEndMs = batch.isHandedBack() ? lastEndMs : rounds.nowMs();
     }
     if (batch.isUrgent() && !batch.hasEnded()) {
       rounds.hurry();

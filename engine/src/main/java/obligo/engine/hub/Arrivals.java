@@ -19,7 +19,7 @@ final class Arrivals {
     }
 
     void leave() {
-      bytes -= batch == null ? 0 : bytesOf(batch);
+      bytes -= batch == null ? 0 : RoutedBatch.bytesOf(batch);
       batch = null;
     }
   }
@@ -31,7 +31,7 @@ final class Arrivals {
     var arrival = new Arrival(batch, reply);
     reply.onCancel(arrival::leave);
     queue.add(arrival);
-    bytes += bytesOf(batch);
+    bytes += RoutedBatch.bytesOf(batch);
   }
 
   /** Takes the oldest out, and has it routed unless it is cancelled. */
@@ -55,9 +55,5 @@ final class Arrivals {
   /** The heap that they will take once they are routed, by estimate. */
   long bytes() {
     return bytes;
-  }
-
-  private static long bytesOf(Obligations batch) {
-    return RoutedBatch.EMPTY_BYTES + (long) RoutedBatch.ROW_BYTES * batch.size();
   }
 }

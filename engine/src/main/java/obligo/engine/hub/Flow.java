@@ -145,14 +145,17 @@ final class Flow {
     rest.forward(agenda);
   }
 
-  /** If there is no rendezvous, one that could keep these epochs will serve later ones too. */
+  /**
+   * A pass would be fed for as long as its longest window. And if there is no rendezvous, one that
+   * could keep these epochs will serve later ones too.
+   */
   private boolean suitsAPass(Search search) {
     long from = search.firstEpoch();
     boolean isLate =
         search.batch().rows().isOverdue()
             || from < agenda.newestEpoch() - longestPast - SPARE_EPOCHS;
     return isLate
-        && Math.min(search.lastEpoch(), present) - from <= LATE_EPOCHS
+        && search.lastEpoch() - from <= LATE_EPOCHS
         && (current != null || isCramped || present - from >= keptEpochs);
   }
 

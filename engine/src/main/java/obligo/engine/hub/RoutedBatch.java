@@ -17,7 +17,7 @@ final class RoutedBatch {
   /** With its arguments and its watch. */
   static final int ROW_BYTES = 160;
 
-  static final int EMPTY_BYTES = 800;
+  private static final int EMPTY_BYTES = 800;
 
   /** The heap that it is counted for, until it ends. */
   long bytes;
@@ -54,6 +54,7 @@ final class RoutedBatch {
 
   private boolean owesAReceipt;
   private boolean isAwake;
+  private boolean isHandedBack;
   private boolean ended;
 
   RoutedBatch(Obligations rows, Reply reply, Closes closes) {
@@ -63,11 +64,16 @@ final class RoutedBatch {
     this.reply = reply;
     satisfied = new long[Math.ceilDiv(rows.size(), Long.SIZE)];
     unsatisfied = rows.size();
-    bytes = EMPTY_BYTES + (long) ROW_BYTES * rows.size();
+    bytes = bytesOf(rows);
     isUrgent = rows.isUrgent();
     owesAReceipt = rows.wantsAReceipt();
     dueEpochs = new DueEpochs(rows);
     due = dueEpochs.after(-1);
+  }
+
+  /** The heap that one takes before anything is forwarded, by estimate. */
+  static long bytesOf(Obligations rows) {
+    return EMPTY_BYTES + (long) ROW_BYTES * rows.size();
   }
 
   Obligations rows() {
@@ -154,6 +160,16 @@ final class RoutedBatch {
     unrouted--;
   }
 
+  boolean awaitsARoute() {
+    return unrouted > 0;
+  }
+
+  /** Tells it nothing more. It ends with its next {@link #answer}. False if its asker cannot. */
+  boolean handBack() {
+    isHandedBack = reply.handBack(() -> Answers.silence(told));
+    return isHandedBack;
+  }
+
   /** How many its last answer named. */
   int lateNodes() {
     return told.late().size();
@@ -164,6 +180,10 @@ final class RoutedBatch {
     long looks = legs.takeLooks() + gapsTaken * Agenda.LOOKS_A_PART;
     gapsTaken = 0;
     return looks;
+  }
+
+  boolean isHandedBack() {
+    return isHandedBack;
   }
 
   boolean hasEnded() {
@@ -202,7 +222,7 @@ final class RoutedBatch {
 
   /** Sends its matches, with the coverage of its last answer. */
   void answerAhead() {
-    if (findings != null && !ended && reply.hasCredit()) {
+    if (findings != null && !ended && !isHandedBack && reply.hasCredit()) {
       reply.send(new Answers(findings.toMatches(rows), List.of(), told));
       findings = null;
     }
@@ -214,7 +234,7 @@ final class RoutedBatch {
    */
   boolean answer(LateList behind) {
     isAwake = false;
-    if (ended || reply.isCancelled()) {
+    if (ended || isHandedBack || reply.isCancelled()) {
       ended = true;
       legs.releaseAll();
       return true;

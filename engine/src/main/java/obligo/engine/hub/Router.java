@@ -35,6 +35,7 @@ public final class Router implements Answerer {
   private final Supplier<HubLimits> room;
   private final FeedCatalogue feeds;
   private final Agenda agenda = new Agenda(Agenda.CHEAP_NAMES);
+  private final Admission admission = new Admission(agenda);
   private final Arrivals arrivals = new Arrivals();
 
   /** Batches about instances that are many seconds late. New ones do not wait behind them. */
@@ -80,9 +81,9 @@ public final class Router implements Answerer {
   /** A hub's answers do not outlive its session, so nothing has been answered before. */
   @Override
   public void accept(Obligations batch, long answeredThrough, Reply reply) {
-    long held = agenda.batchBytes() + arrivals.bytes() + backlog.bytes();
-    boolean isFull = held > limits.batchBytes() / (Agenda.Era.of(batch).lastsLong() ? 2 : 1);
-    if (isFull && reply.handBack(() -> Answers.silence(Coverage.NOTHING))) {
+    long queued = arrivals.bytes() + backlog.bytes();
+    if (!admission.admits(batch, reply, queued, limits.batchBytes(), stepMs)
+        && reply.handBack(() -> Answers.silence(Coverage.NOTHING))) {
       return;
     }
     (isOld(batch) ? backlog : arrivals).add(batch, reply);
@@ -222,6 +223,7 @@ public final class Router implements Answerer {
     var batch = new RoutedBatch(rows, reply, agenda.closes());
     reply.onCancel(() -> agenda.drop(batch));
     agenda.add(batch);
+    admission.noteRouted(reply, batch, stepMs);
     agenda.charge((long) Agenda.PARTS * rows.size());
     flows.route(batch, stepMs);
   }

@@ -95,7 +95,9 @@ final class IncomingBatch implements Answerer.Reply {
 
   @Override
   public boolean handBack(Supplier<Answers> answers) {
-    if (!isCancelled) {
+    if (told != null && sessions.isOfThisHub(session)) {
+      return false;
+    } else if (!isCancelled) {
       session.incoming.remove(id);
       sessions.handBack(session, this, answers.get());
     }

@@ -56,6 +56,17 @@ final class OutgoingBatch {
 
   private @Nullable AnswersAhead ahead;
 
+  /** What a router has told it. */
+  private enum Told {
+    NOTHING,
+    SOMETHING,
+    /** It was then handed back. That stays true, but the next asking will tell it again. */
+    IN_AN_EARLIER_ASKING
+  }
+
+  private Told told = Told.NOTHING;
+  private int refusals;
+
   OutgoingBatch(
       long id,
       int peer,
@@ -128,9 +139,27 @@ final class OutgoingBatch {
 
   void noteRestart() {
     if (isOfAHub) {
-      answeredThrough = -1;
-      listener.voided();
+      forgetAnswers();
     }
+  }
+
+  private void forgetAnswers() {
+    answeredThrough = -1;
+    told = Told.NOTHING;
+    listener.voided();
+  }
+
+  /** True if a router had answered this asking in part. */
+  boolean noteHandedBack() {
+    boolean wasAnswered = told == Told.SOMETHING;
+    told = wasAnswered ? Told.IN_AN_EARLIER_ASKING : told;
+    refusals += isOfAHub ? 1 : 0;
+    return wasAnswered;
+  }
+
+  /** How often a router has handed it back. */
+  int refusals() {
+    return refusals;
   }
 
   /** The value with which a state enters a window may bear any earlier epoch. */
@@ -163,6 +192,14 @@ final class OutgoingBatch {
   }
 
   void take(Answers answers, SessionMeter meter) {
+    if (isOfAHub && told != Told.SOMETHING && !answers.isEmpty()) {
+      if (told == Told.IN_AN_EARLIER_ASKING) {
+        forgetAnswers();
+      }
+      told = Told.SOMETHING;
+    } else if (told == Told.IN_AN_EARLIER_ASKING) {
+      return;
+    }
     long through = answers.coverage().least();
     answeredThrough = followers == null ? answeredThrough : followers.through(place);
     if (through < answeredThrough) {

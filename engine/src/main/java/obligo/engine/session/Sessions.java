@@ -81,9 +81,6 @@ public final class Sessions implements Peers {
     void enclose(int peer, Consumer<byte[]> logMessages);
   }
 
-  /** A batch that a settler had no room for is asked again after so long. */
-  private static final int HANDED_BACK_MS = 300;
-
   /** A peer whose answer is so many epochs old counts as behind. */
   private static final int BEHIND_EPOCHS = 32;
 
@@ -101,8 +98,6 @@ public final class Sessions implements Peers {
   private static final List<OutgoingBatch> NO_BATCHES = List.of();
   private static final long NO_NEWS = Long.MAX_VALUE;
 
-  private record HandedBack(OutgoingBatch batch, long dueMs) {}
-
   /** A peer that has not spelt its keys by then is late, and is not expected any more. */
   private static final int SPELLING_MS = 100;
 
@@ -116,7 +111,7 @@ public final class Sessions implements Peers {
   private final @Nullable Session[] sessions;
   private final Long2ObjectMap<OutgoingBatch> outgoing = new Long2ObjectLinkedOpenHashMap<>();
   private final Queue<Frame> toSelf = new ArrayDeque<>();
-  private final Queue<HandedBack> handedBack = new ArrayDeque<>();
+  private final HandedBack handedBack = new HandedBack();
 
   /** Batches are numbered for each peer, so that an answer names its batch in a few bits. */
   private final long[] nextBatch;
@@ -200,9 +195,7 @@ public final class Sessions implements Peers {
       reviewRelays();
     }
     reasking.release(nowMs, this::askForTheRest);
-    while (!handedBack.isEmpty() && handedBack.element().dueMs <= nowMs) {
-      askForTheRest(handedBack.remove().batch);
-    }
+    handedBack.release(nowMs, this::askForTheRest);
     deliverToSelf();
   }
 
@@ -264,7 +257,7 @@ public final class Sessions implements Peers {
     for (int peer = holding.nextSetBit(0); peer >= 0; peer = holding.nextSetBit(peer + 1)) {
       dueMs = Math.min(dueMs, with(peer).channel.dueMs());
     }
-    dueMs = handedBack.isEmpty() ? dueMs : Math.min(dueMs, handedBack.element().dueMs);
+    dueMs = Math.min(dueMs, handedBack.dueMs());
     return toSelf.isEmpty() && !hasUnread ? Math.min(dueMs, reasking.dueMs()) : nowMs;
   }
 
@@ -479,10 +472,7 @@ public final class Sessions implements Peers {
 
   @Override
   public boolean hasHandedBack(long epochs) {
-    return !handedBack.isEmpty()
-        && handedBack.stream()
-            .map(each -> each.batch.obligations)
-            .anyMatch(batch -> batch.lastEpoch() - turns.present() >= epochs);
+    return handedBack.anyReaches(turns.present() + epochs);
   }
 
   @Override
@@ -561,6 +551,11 @@ public final class Sessions implements Peers {
       }
       return true;
     }
+  }
+
+  /** A hub's own rules cannot forget what its router has told them. */
+  boolean isOfThisHub(Session session) {
+    return session.peer == self && layout.isHub(self);
   }
 
   void handBack(Session session, IncomingBatch batch, Answers last) {
@@ -648,7 +643,7 @@ public final class Sessions implements Peers {
         if (asked != null) {
           asked.hasLeft = false;
           asked.listener.handedBack();
-          handedBack.add(new HandedBack(asked, nowMs + HANDED_BACK_MS));
+          handedBack.add(asked, nowMs);
         }
       }
       case Frame.Silence silence -> {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.LongStream;
 import obligo.engine.paths.WorkPath;
-import obligo.golden.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,7 +35,6 @@ class CrossedTest {
   }
 
   @Test
-  @KnownBug(value = "full router", fails = "NO_VERDICT_WAITS_FOR_THE_CLOSE", race = true)
   void questionsThatARouterHadNoRoomForAreAnsweredWhileTheLedgersPause() {
     Scenario scenario = Crossing.of(7_002_544).scenario();
 
