@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -277,9 +278,17 @@ public final class NodeMonitor implements Monitor {
     hasGivenWay = isStoreBusy && !hasGivenWay && (settler.isBehind() || leased.hasPromptNews());
     boolean isLeft = hasGivenWay || lasting.searchHistory();
     int budget = context.limits().workAStep();
+    // What a late owner asks of its own node is a backlog too, and it must not outrun that.
+    boolean isOwnerLate =
+        producer.pending().firstIncomplete() < journal.next() - context.limits().absentEpochs();
+    BooleanSupplier isSettlerBehind =
+        () -> settler.isBehind() || (isOwnerLate && settler.hasABacklog());
     // A costly rule takes a turn in each step, and working at once needs more steps.
     boolean isAtOnce =
-        parallelism.isOn() && settler.isBehind() && hasWork(leased) && !leased.hasDeferred();
+        parallelism.isOn()
+            && isSettlerBehind.getAsBoolean()
+            && hasWork(leased)
+            && !leased.hasDeferred();
     if (!isAtOnce) {
       isLeft |= settler.step(budget);
       fingerprints.setCrowd(settler.crowd());
@@ -298,14 +307,15 @@ public final class NodeMonitor implements Monitor {
     // which its settler answers from the past, should not.
     if (isAtOnce) {
       int ofTheOwner = wasSettlerBehind ? budget * STEPS_BESIDE_THE_OWNER / OWNERS_PART : budget;
-      sessions.runBeside(() -> settleBesideTheOwner(budget), () -> own(leased, end, ofTheOwner));
+      sessions.runBeside(
+          () -> settleWhile(isSettlerBehind, budget), () -> own(leased, end, ofTheOwner));
       fingerprints.setCrowd(settler.crowd());
       // Neither has seen what the other has just done, and the durable path has seen nothing.
       isLeft = true;
     } else {
       var _ = own(leased, end, settler.isBehind() ? budget / OWNERS_PART : budget);
     }
-    wasSettlerBehind = settler.isBehind();
+    wasSettlerBehind = isSettlerBehind.getAsBoolean();
     failures.update(producer.newsStamp(), producer::logged);
     if ((failures.isHalfFull() || lasting.waitsForTheLog()) && producer.hasNews()) {
       producer.requestPromptAck();
@@ -329,9 +339,9 @@ public final class NodeMonitor implements Monitor {
   }
 
   /** Returns the work done. */
-  private long settleBesideTheOwner(int budget) {
+  private long settleWhile(BooleanSupplier isBehind, int budget) {
     long before = settler.workDone();
-    for (int steps = 0; steps < STEPS_BESIDE_THE_OWNER && settler.isBehind(); steps++) {
+    for (int steps = 0; steps < STEPS_BESIDE_THE_OWNER && isBehind.getAsBoolean(); steps++) {
       var _ = settler.step(budget);
     }
     return settler.workDone() - before;

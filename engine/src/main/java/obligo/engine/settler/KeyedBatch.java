@@ -70,7 +70,9 @@ final class KeyedBatch extends OpenBatch {
   private @Nullable SegmentFilter filter;
   private int filtered;
 
-  /** How many rows of the lookup in hand the filter has ruled out, or begin after its segment. */
+  /**
+   * How many rows of the lookup in hand the filter has ruled out, or want nothing of its segment.
+   */
   private int spared;
 
   /** How many rows have not had the one match that they need, and have not been declined. */
@@ -291,7 +293,7 @@ final class KeyedBatch extends OpenBatch {
         from = Math.min(from, rows.from(row));
       }
       if (endsBundle(row)) {
-        spared += from > searchedThrough && from < Long.MAX_VALUE ? row + 1 - bundle : 0;
+        spared += from > searchedThrough ? row + 1 - bundle : 0;
         int firstRow = from > searchedThrough ? end : segment.firstRowFrom(Math.max(from, least));
         if (firstRow < end) {
           searcher.seek(rows.keyHigh(row), rows.prefixBits(row), firstRow, bundle);

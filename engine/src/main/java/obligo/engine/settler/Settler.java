@@ -290,6 +290,11 @@ public final class Settler implements Answerer {
     return !behind.isEmpty() || journal.has(live.through() + 1);
   }
 
+  /** Whether work is left on the past, for owners that are late. */
+  public boolean hasABacklog() {
+    return !farBehind.isEmpty() || recentScan.hasWork() || distantScan.hasWork();
+  }
+
   /** Whether some batch waits for an epoch that the journal lacks. */
   public boolean isAwaited() {
     return !live.isEmpty();

@@ -47,6 +47,14 @@ class ParallelStepsTest {
           """,
           new Topology(List.of("a", "b", "c"), Map.of()));
 
+  private static final RuleSet OF_ITS_OWN_NODE =
+      Rules.compile(
+          """
+          event ping(id: int)
+          rule alone on p: ping at a expect not eventually[1,50] ping(id == p.id) at a
+          """,
+          RULES.topology());
+
   /** Real threads, which count how often they are given tasks. */
   private record Threads(WorkerThreads pool, int leastWork, AtomicInteger calls)
       implements Workers {
@@ -101,6 +109,16 @@ class ParallelStepsTest {
     assertThat(threads.calls()).hasPositiveValue();
   }
 
+  /** Those are questions about the distant past, which have a queue of their own. */
+  @Test
+  void aLateOwnerWorksBesideWhatItAsksOfItsOwnNode() {
+    List<Long> alone = backlogTimesMs(Workers.NONE);
+    List<Long> helped = backlogTimesMs(VIRTUAL);
+
+    assertThat(helped.getLast()).isLessThan(alone.getLast() * 4 / 5);
+    assertThat(backlogTimesMs(new Threads(Workers.USUAL_LEAST_WORK))).isEqualTo(helped);
+  }
+
   @Test
   void aQuietNodeWakesNoWorker() {
     var threads = new Threads(Workers.USUAL_LEAST_WORK);
@@ -126,12 +144,45 @@ class ParallelStepsTest {
 
   /** From the first epoch on. Every instance must be met. */
   private static List<Long> verdictTimesMs(int eventsAnEpoch, Workers workers) {
-    var time = new VirtualTime();
     List<Long> timesMs = new ArrayList<>();
+    VirtualCluster cluster = start(RULES, workers, timesMs);
+    for (int epoch = 0; epoch < EPOCHS; epoch++) {
+      for (int node = 0; node < 3; node++) {
+        cluster.save(node, pings(epoch, eventsAnEpoch));
+      }
+      cluster.runFor(100);
+    }
+    cluster.runFor(30_000);
+    assertThat(timesMs.size()).isEqualTo(3 * EPOCHS * eventsAnEpoch);
+    return timesMs;
+  }
+
+  /** The same for a node whose epochs all come at once. */
+  private static List<Long> backlogTimesMs(Workers workers) {
+    List<Long> timesMs = new ArrayList<>();
+    VirtualCluster cluster = start(OF_ITS_OWN_NODE, workers, timesMs);
+    for (int epoch = 0; epoch < 400; epoch++) {
+      cluster.save(0, pings(epoch, epoch < 250 ? 2_000 : 0));
+    }
+    cluster.runFor(60_000);
+    assertThat(timesMs.size()).isEqualTo(250 * 2_000);
+    return timesMs;
+  }
+
+  private static Batch pings(int epoch, int count) {
+    return Batch.sealed(
+        epoch,
+        IntStream.range(epoch * count, (epoch + 1) * count)
+            .mapToObj(i -> new Event(0, new long[] {i * 0x9E3779B97F4A7C15L}, Event.NO_TEXTS))
+            .toList());
+  }
+
+  private static VirtualCluster start(RuleSet rules, Workers workers, List<Long> timesMs) {
+    var time = new VirtualTime();
     var cluster =
         new VirtualCluster(
             new VirtualCluster.Plan(
-                RULES, new Layout(List.of(0, 0, 0), 1), Tuning.DEFAULT, 0, /* parallel= */ false),
+                rules, new Layout(List.of(0, 0, 0), 1), Tuning.DEFAULT, 0, /* parallel= */ false),
             time,
             new Conditions() {
               @Override
@@ -150,18 +201,6 @@ class ParallelStepsTest {
             });
     cluster.start();
     cluster.runFor(1_000);
-    for (int epoch = 0; epoch < EPOCHS; epoch++) {
-      List<Event> events =
-          IntStream.range(epoch * eventsAnEpoch, (epoch + 1) * eventsAnEpoch)
-              .mapToObj(i -> new Event(0, new long[] {i * 0x9E3779B97F4A7C15L}, Event.NO_TEXTS))
-              .toList();
-      for (int node = 0; node < 3; node++) {
-        cluster.save(node, Batch.sealed(epoch, events));
-      }
-      cluster.runFor(100);
-    }
-    cluster.runFor(30_000);
-    assertThat(timesMs.size()).isEqualTo(3 * EPOCHS * eventsAnEpoch);
-    return timesMs;
+    return cluster;
   }
 }
