@@ -63,6 +63,20 @@ The load begins at its full rate of 45,000 events a second, which takes half of 
 | the release, restarted on its data | 61 | 16 |
 
 In the third run the busy heaps' memory had been used before, and touching it took 14 s less. That hides what the cache saves. The release's first three seconds of load were late, by at most 1.8 s.
+On three cores, which the warm load nearly fills, it served after 48 s, and was then up to 5.5 s late for 14 s.
+
+## At full size
+
+One run of the packed release of `4799d7ba`, with the full rate from the first epoch. It has other changes too, and its hosts took fewer cores than those of the run of 189 s. Every verdict was right.
+
+| | half of the machines | 90% | the last | why the last was last |
+| --- | --- | --- | --- | --- |
+| launch until its processes listen, before | 88 to 123 s | 122 to 166 s | 132 to 186 s | the cache, and eleven rehearsals |
+| now | 34 s | 51 s | 59 s | two busy processes rehearsed there, and ran into their limit |
+
+All served after 62 s. Verdicts were then up to 6.7 s late for about 14 s, while compilers took 35 cores, against 13 before. **So it is on time after 76 s, and the target of 60 is missed.**
+Quiet processes listened after 8 to 23 s. On the last machine, touching the heaps took 25 s of processor time, its rehearsals began at seconds 16 and 20, and they ended 7 and 8 s after their limit.
+We did not lower that limit: they had given only a fifth and two fifths of their verdicts, and slow machines need them most.
 
 ## What stands in the way
 
