@@ -12,7 +12,7 @@ import java.util.function.Consumer;
  * all of it again, so each refusal doubles the wait, up to a few seconds.
  */
 final class HandedBack {
-  private static final int FIRST_WAIT_MS = 300;
+  private static final long FIRST_WAIT_MS = 300;
   private static final int MOST_DOUBLINGS = 3;
 
   private record Waiting(OutgoingBatch batch, long dueMs, long number) {}
@@ -23,12 +23,10 @@ final class HandedBack {
   private long count;
 
   void add(OutgoingBatch batch, long nowMs) {
+    int doublings = Math.min(batch.refusals(), MOST_DOUBLINGS);
     // One that was answered in part has had its turn, and lets the others go first.
-    int doublings =
-        batch.noteHandedBack()
-            ? MOST_DOUBLINGS + 1
-            : Math.min(batch.refusals(), MOST_DOUBLINGS + 1) - 1;
-    long waitMs = FIRST_WAIT_MS << Math.max(0, doublings);
+    doublings = batch.noteHandedBack() ? MOST_DOUBLINGS + 1 : doublings;
+    long waitMs = FIRST_WAIT_MS << doublings;
     // Batches that kept step would find the room taken by the same ones every time.
     long scatterMs = doublings > 0 ? Math.floorMod(HashCommon.mix(count), waitMs / 2) : 0;
     waiting.add(new Waiting(batch, nowMs + waitMs - scatterMs, count++));
