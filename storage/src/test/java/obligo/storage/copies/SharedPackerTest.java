@@ -94,6 +94,22 @@ class SharedPackerTest {
 
   @Test
   void followersMayLagRestartAndSkipAtWill() {
+    lagRestartAndSkip();
+  }
+
+  @Test
+  void soMayTheyWhileTheLeaderIsShortOfTimeNowAndThen() {
+    var random = new Random(2);
+    var nanos = new AtomicLong();
+    // Now and then a tenth of a second passes, while an entry is packed or between two.
+    clock = () -> nanos.addAndGet(random.nextInt(4) == 0 ? 100_000_000 : 0);
+
+    lagRestartAndSkip();
+
+    assertThat(sentPlain).isGreaterThan(1000);
+  }
+
+  private void lagRestartAndSkip() {
     var random = new Random(1);
     for (int step = 0; step < 20_000; step++) {
       Follower follower = random.nextBoolean() ? first : second;
@@ -104,18 +120,6 @@ class SharedPackerTest {
         default -> follower.take(random.nextInt(4));
       }
     }
-  }
-
-  @Test
-  void soMayTheyWhileTheLeaderIsShortOfTimeNowAndThen() {
-    var random = new Random(2);
-    var nanos = new AtomicLong();
-    // Now and then a tenth of a second passes, while an entry is packed or between two.
-    clock = () -> nanos.addAndGet(random.nextInt(4) == 0 ? 100_000_000 : 0);
-
-    followersMayLagRestartAndSkipAtWill();
-
-    assertThat(sentPlain).isGreaterThan(1000);
   }
 
   private void takeInTurn(int count) {
