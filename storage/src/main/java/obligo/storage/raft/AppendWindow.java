@@ -9,7 +9,7 @@ import obligo.storage.disk.Pieces;
  * once for each append, so where it is near or slow, one large append beats several small ones.
  *
  * <p>So the window holds one, and as many more as the follower can save while they travel. Where
- * much is on its way, syncs matter little, and only the bytes are limited. See
+ * much is on its way, and the follower keeps up, only the bytes are limited. See
  * journal/pipelining-appends.md.
  */
 final class AppendWindow {
@@ -44,7 +44,7 @@ final class AppendWindow {
 
   /** How many bytes may follow so many appends of so many bytes. The last entry may pass that. */
   synchronized long roomAfter(int appends, long bytes) {
-    boolean isBulk = bytes >= Pieces.PIECE_BYTES && appendNanos != UNKNOWN;
+    boolean isBulk = bytes >= Pieces.PIECE_BYTES && appendNanos < LONGEST_QUEUE_NANOS;
     return appends < (isBulk ? MOST_APPENDS : size()) ? Math.max(0, mostBytes - bytes) : 0;
   }
 

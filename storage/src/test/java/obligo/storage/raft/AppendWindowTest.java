@@ -51,6 +51,14 @@ class AppendWindowTest {
     assertThat(window.roomAfter(AppendWindow.MOST_APPENDS, MIB / 4)).isZero();
   }
 
+  @Test
+  void aSlowFollowerStillGetsOneLargeAppendAtATime() {
+    window.noteProbe(40 * MS);
+    window.noteSaved(1500 * MS, MIB);
+
+    assertThat(window.roomAfter(1, MIB / 2)).isZero();
+  }
+
   @ParameterizedTest
   @CsvSource({"100, 3", "500, 2", "8000, 1"})
   void aBacklogHasNoMoreOnItsWayThanIsSavedInASecond(long msForAMib, long mib) {
