@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -52,6 +53,7 @@ final class Session {
   private final boolean isWithAHub;
   private final SessionMeter meter;
   private final Parallelism parallelism;
+  private final BitSet withUnasked;
   private final List<IncomingBatch> silent = new ArrayList<>();
 
   /** What waits for the node's {@linkplain Turns turn}, uncoded so that other frames can pass. */
@@ -84,8 +86,15 @@ final class Session {
   /** The size of the messages that wait for a worker to decode them. */
   int undecodedBytes;
 
+  /** It sets its peer's bit in {@code withUnasked} whenever a batch has to wait uncoded. */
   Session(
-      int peer, boolean isWithAHub, Channel channel, SessionMeter meter, Parallelism parallelism) {
+      int peer,
+      boolean isWithAHub,
+      Channel channel,
+      SessionMeter meter,
+      Parallelism parallelism,
+      BitSet withUnasked) {
+    this.withUnasked = withUnasked;
     this.parallelism = parallelism;
     this.isWithAHub = isWithAHub;
     this.meter = meter;
@@ -106,6 +115,7 @@ final class Session {
       write(batch);
     } else {
       unasked.add(batch);
+      withUnasked.set(peer);
     }
   }
 
@@ -194,6 +204,10 @@ final class Session {
       silent.removeLast().isListed = false;
     }
     return !silent.isEmpty();
+  }
+
+  boolean hasUnasked() {
+    return !unasked.isEmpty();
   }
 
   /** Whether {@link #writeAsks} has anything to do. */

@@ -4,10 +4,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -118,6 +116,9 @@ public final class Sessions implements Peers {
 
   /** The peers whose messages wait for keys, or within {@link #deliver} for the workers. */
   private final BitSet holding = new BitSet();
+
+  /** The peers for whom batches may wait uncoded. Most steps have something for only a few. */
+  private final BitSet withUnasked = new BitSet();
 
   private final SilentHubs silentHubs;
   private final Turns turns;
@@ -244,14 +245,20 @@ public final class Sessions implements Peers {
     }
   }
 
+  private void writeAsksAtOnce() {
+    List<Session> asking = withUnasked.stream().mapToObj(this::with).toList();
+    parallelism.forEach(
+        asking.stream().filter(Session::canWriteAsks).toList(),
+        Session::unaskedRows,
+        Session::writeAsks);
+    asking.forEach(session -> withUnasked.set(session.peer, session.hasUnasked()));
+  }
+
   /** Sends what is due, and returns when to take the next step. */
   public long flush() {
     long turnMs = pacing.releaseTurns(nowMs);
     if (parallelism.isOn()) {
-      parallelism.forEach(
-          Arrays.stream(sessions).filter(Objects::nonNull).filter(Session::canWriteAsks).toList(),
-          Session::unaskedRows,
-          Session::writeAsks);
+      writeAsksAtOnce();
     }
     long dueMs = Math.min(turnMs, transport.flush(nowMs, nowMs));
     for (int peer = holding.nextSetBit(0); peer >= 0; peer = holding.nextSetBit(peer + 1)) {
@@ -494,7 +501,7 @@ public final class Sessions implements Peers {
     Session session = sessions[peer];
     if (session == null) {
       var channel = new Channel(layout, self, peer, fingerprints, vocabularies);
-      session = new Session(peer, layout.isHub(peer), channel, meter, parallelism);
+      session = new Session(peer, layout.isHub(peer), channel, meter, parallelism, withUnasked);
       sessions[peer] = session;
     }
     return session;
@@ -777,6 +784,7 @@ public final class Sessions implements Peers {
       sessions[peer] = null;
       lost.followers.removeAll();
       holding.clear(peer);
+      withUnasked.clear(peer);
       List<OutgoingBatch> open =
           outgoing.values().stream().filter(each -> each.peer == peer).toList();
       open.forEach(batch -> batch.hasLeft = false);
