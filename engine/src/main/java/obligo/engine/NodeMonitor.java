@@ -278,11 +278,13 @@ public final class NodeMonitor implements Monitor {
     hasGivenWay = isStoreBusy && !hasGivenWay && (settler.isBehind() || leased.hasPromptNews());
     boolean isLeft = hasGivenWay || lasting.searchHistory();
     int budget = context.limits().workAStep();
-    // What a late owner asks of its own node is a backlog too, and it must not outrun that.
-    boolean isOwnerLate =
-        producer.pending().firstIncomplete() < journal.next() - context.limits().absentEpochs();
+    // What a late owner asks of its own node is a backlog too, which its workers could outrun.
+    boolean mayOutrun =
+        parallelism.isOn()
+            && producer.pending().firstIncomplete()
+                < journal.next() - context.limits().absentEpochs();
     BooleanSupplier isSettlerBehind =
-        () -> settler.isBehind() || (isOwnerLate && settler.hasABacklog());
+        () -> settler.isBehind() || (mayOutrun && settler.hasABacklog());
     // A costly rule takes a turn in each step, and working at once needs more steps.
     boolean isAtOnce =
         parallelism.isOn()
@@ -313,7 +315,7 @@ public final class NodeMonitor implements Monitor {
       // Neither has seen what the other has just done, and the durable path has seen nothing.
       isLeft = true;
     } else {
-      var _ = own(leased, end, settler.isBehind() ? budget / OWNERS_PART : budget);
+      var _ = own(leased, end, isSettlerBehind.getAsBoolean() ? budget / OWNERS_PART : budget);
     }
     wasSettlerBehind = isSettlerBehind.getAsBoolean();
     failures.update(producer.newsStamp(), producer::logged);
