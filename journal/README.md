@@ -55,6 +55,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [A node's processor time](a-nodes-processor-time.md)
 - [How much one node can take](one-busy-node.md)
 - [A node on several cores](a-node-on-several-cores.md)
+- [A busy node at full size](a-busy-node-at-full-size.md)
 - [Costly rules, hot keys and long absences](costly-rules-and-absences.md)
 - [Long absences](long-absences.md)
 - [Recovering from overload](recovering-from-overload.md)

@@ -1,0 +1,53 @@
+# A busy node at full size
+
+**Problem.** On `orders` at full size the slowest 1% of verdicts took 38 s in one run and 77 s in another, with a fifth of the cores idle. We expected [the serial part of a step](a-node-on-several-cores.md) to be the cause. It was not.
+
+## The roofline
+
+A model recorded what single monitors were given in a simulation, and played that to them again with the JVM settings of a busy process. For backlogs it let the simulator charge one node the measured time of its critical path, times a factor.
+Those programs are not in the repository. The machine was a shared Xeon, each figure is from one run, and the seed is 91007.
+
+| a busy service, in µs an event | processor time | critical path |
+| --- | --- | --- |
+| on time, with the peers of 400 nodes. Four threads, by the clock | 6.5 to 7 | 5.2 |
+| 3 s behind, with 12 nodes. Six threads, by counting | 5.3 | 3.0 |
+
+So one thread can take 140,000 events a second, and a node that has free cores 330,000. At full size the busiest nodes have 74,000 and 81,000 on average. The profile is flat: no method has over 3%.
+
+## What the real run showed
+
+For half a minute the slowest 1% took 1.5 to 3 s. Then one warehouse fell behind for good, and everybody waited for it.
+
+- **Its index had outgrown the heap.** Rules ask for its events by up to seven keys, and 820 MiB held about 200 epochs. Ninety rules have no deadline, so the index keeps about 400, and from then on every segment went to the disk. That took 20% of the monitor's threads.
+- **At epoch 300 the first instances moved to the store,** and asked again from their triggers on. Such a window spanned over 48 segments, which turned on the [filters](one-index-of-the-past.md). They took another 24%, mostly in page faults, to spare a few keys their searches.
+- **The hubs' threads were full from the start:** they ran for 0.75 of the time, and waited for a core for most of the rest. Thin flows start no lane.
+
+A closed loop then showed why such a node does not come back. **A late owner outran its own settler.** It opened four slabs in a step, while questions about the distant past had one budget, and did not count as work to do beside it.
+
+## What was changed
+
+| change | measured by | before | after |
+| --- | --- | --- | --- |
+| A filter is written only once long windows have sought a key for each eight rows of a segment. The next segment to leave the heap is written ahead, on a thread of the scratch | that warehouse's events in a settler alone, with 300 keys a second asked over 330 epochs. Its thread's µs an event, and its longest epoch | 3.0 to 3.6; 168 ms | 1.3; 22 ms |
+| A late owner works beside its settler's backlog, and opens less while that has one. Keys that want nothing of a segment count as spared | a service with 45,000 events a second whose owner is held up for 35 s, at 2.5 times its measured time | 2.0 of 4.1 million verdicts after 16 s | all after 14 s |
+| A hub's sessions decode and encode on workers. Only the guessing of keys is shared, so that comes first | one hub in the second second of 400 simulated nodes, counting four cores | 0.52 s | 0.35 s on its critical path |
+| A step looks only at the sessions that have something to encode, and not at all of them | not measured. The search took 6 to 8% of the monitors of Meridian's settlers at full size | | |
+| A command that is read back from the log is decoded only as far as it is asked for | not measured. The second decoding was a third of the reading of old epochs, or 15% of the warehouse's time after the load | | |
+
+The two parts of the first row were not measured apart. By the real profile, the filters are a little over half.
+
+**The price.** Writing segments takes as much of a core as before, on another thread, and a segment may be written that is then dropped. A settler whose long windows are few searches each segment for them. A busy hub wakes up to five more threads.
+
+## What gave nothing
+
+- **The compiler's usual inlining, and the parallel collector:** 6.4 to 7.0 µs in all four combinations.
+- **Larger tasks for decoding,** of 16 KiB and not 2: 5.1 µs against 4.6 to 5.4. We had feared that waking a worker costs more than so small a task.
+- **Holding back a late owner that has no workers.** With one slab a step it does not outrun its settler: the backlog took 16 s either way.
+- **Keeping only the indexes that lasting rules ask about.** Those rules are narrow, but between them they ask 49 of the 59.
+
+## Reckoned, and not built
+
+- **Coding the log's records at the end of the owner's task:** a tenth of the critical path of a backlog, if cores are free. The requests for prompt acknowledgements would have to move too.
+- **Remembering the hashes of an event's texts** from one index to the next: an eighth of filing, or 2% of a node.
+- **Lanes for thin flows.** They would double a node's packets to hubs, and messages are at 9.3% already.
+- **Storing what an instance has heard,** in place of asking again. The index could then keep 200 epochs, and these nodes would write nothing. Today they write about 35 MB a second for a few instances' sake.
