@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
@@ -30,7 +29,7 @@ final class PromiseKeeper {
   private final BooleanSupplier leads;
   private final IntPredicate goesBy;
   private final AtomicBoolean isSettling = new AtomicBoolean();
-  private final AtomicReference<Outcome> outcome = new AtomicReference<>(new Outcome(0, 0));
+  private volatile Outcome outcome = new Outcome(0, 0);
 
   /** {@code goesBy} says whether the journal binds later leaders to the source of that version. */
   PromiseKeeper(Journal journal, OutcomeCalls control, BooleanSupplier leads, IntPredicate goesBy) {
@@ -54,7 +53,7 @@ final class PromiseKeeper {
   /** Whether a change may have replaced the source of that version. */
   boolean holdsTheSourceOf(int version) {
     ChangePromise promise = journal.promise();
-    Outcome known = outcome.get();
+    Outcome known = outcome;
     return promise.holds() == Holds.THE_SOURCE
         && (known.promiseId != promise.id() || known.sourceVersion > version);
   }
@@ -73,7 +72,7 @@ final class PromiseKeeper {
     try {
       for (; hasAPromiseToEnd(); LockSupport.parkNanos(BETWEEN_LOOKS.toNanos())) {
         ChangePromise promise = journal.promise();
-        Outcome known = outcome.get();
+        Outcome known = outcome;
         if (known.promiseId != promise.id()) {
           askAbout(promise);
         } else if (promise.holds() != Holds.THE_SOURCE || goesBy.test(known.sourceVersion)) {
@@ -90,13 +89,16 @@ final class PromiseKeeper {
     var answered = new CompletableFuture<Boolean>();
     control.ask(
         version -> {
-          outcome.updateAndGet(
-              last ->
-                  journal.promise().id() == promise.id()
-                      ? new Outcome(promise.id(), version)
-                      : last);
+          note(new Outcome(promise.id(), version));
           answered.complete(true);
         });
     answered.completeOnTimeout(false, BETWEEN_QUESTIONS.toMillis(), TimeUnit.MILLISECONDS).join();
+  }
+
+  /** A late answer about an earlier promise must not displace that about the present one. */
+  private synchronized void note(Outcome heard) {
+    if (heard.promiseId == journal.promise().id()) {
+      outcome = heard;
+    }
   }
 }
