@@ -51,6 +51,8 @@ No further way to a false verdict was found.
 | `Asks`, `SharedRows` | Separate obligations | Each reader cuts out its own window. A row that needs one match, or takes totals, is shared only with an equal window. |
 | `AskedBatch.copyTo` | Nothing | Coverage is cut at the obligation's end, and has all late nodes. |
 | `RunningTotals` | Epochs of matches | Counts and conditions with bounded windows, by node, and never across the edge of a window. |
+| `SendWindow`, `WaitingSearches` | Instances, for a time | They stay open in the pending set, and hold the journal. A receipt is an ordinary answer, with the coverage that the router has. A mistake would delay. |
+| `AbsenceProbes`, `Census` | Single instances | They choose only when instances are opened, and those ask everything again. A mistake would delay. |
 | `Horizon`, `JobLookups.fold` | Later and earlier epochs | Later ones are unanswered. Earlier ones are read only through the residual. |
 
 ## `durable`

@@ -475,7 +475,9 @@ final class Paths {
     jobs.countWaits(epoch, waits);
     durable.countWaits(epoch, waits);
     parked.countWaits(plans, waits);
-    searches.countWaits(pending, waits);
+    if (searches.hasMovedSince(nowMs - limits.handBackAfterMs())) {
+      searches.countWaits(pending, waits); // No rule is to blame for a hub that is away.
+    }
     lanes.forEachOverdue((rule, count) -> waits.addCostly(nameOf(rule), count));
     jobs.lateAtSettlers(epoch).forEach((rule, count) -> waits.addCostly(nameOf(rule), count));
     held.forEach(

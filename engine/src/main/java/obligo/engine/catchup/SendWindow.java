@@ -37,6 +37,9 @@ final class SendWindow implements Peers {
   /** However prompt a router is, it is not sent more epochs ahead. */
   private static final int WIDEST = 1 << 16;
 
+  /** A router that has been silent before is waited for up to so many times as long. */
+  private static final int MOST_PATIENCE = 8;
+
   private final Peers peers;
   private final SlowPeers slowPeers;
   private final Layout layout;
@@ -139,13 +142,21 @@ final class SendWindow implements Peers {
 
     private long refusedAtMs = Long.MIN_VALUE;
 
+    /** Since it was last on time. A starved router speaks only between its long steps. */
+    private long longestSilenceMs;
+
     Router(int participant) {
       isOfOwnHub = layout.partitionOf(participant) == ownPartition;
       Arrays.setAll(queues, Unreceipted::new);
     }
 
     boolean owesAReceipt() {
-      return Arrays.stream(queues).anyMatch(queue -> !queue.searches.isEmpty());
+      for (Unreceipted queue : queues) {
+        if (!queue.searches.isEmpty()) {
+          return true;
+        }
+      }
+      return false;
     }
 
     /**
@@ -153,7 +164,8 @@ final class SendWindow implements Peers {
      * away, no verdict could be logged anyway.
      */
     boolean isAbsent() {
-      long sinceMs = nowMs - limits.absentRouterMs();
+      long leastMs = limits.absentRouterMs();
+      long sinceMs = nowMs - Math.clamp(3 * longestSilenceMs, leastMs, MOST_PATIENCE * leastMs);
       return heardAtMs <= sinceMs && (!isOfOwnHub || refusedAtMs > sinceMs);
     }
 
@@ -207,12 +219,17 @@ final class SendWindow implements Peers {
       }
     }
 
-    /** A prompt receipt shows that the router could take more, and a late one that it cannot. */
+    /**
+     * A prompt receipt shows that the router could take more, if it also shows that the members
+     * have answered. Any other shows that it cannot.
+     */
     void noteAnswer(Search search) {
       if (remove(search)) {
         receiptAtMs = nowMs;
+        boolean isPrompt = nowMs - search.askedAtMs <= limits.promptReceiptMs();
+        search.router.longestSilenceMs = isPrompt ? 0 : search.router.longestSilenceMs;
         width =
-            nowMs - search.askedAtMs <= limits.promptReceiptMs()
+            isPrompt && search.hasNews
                 ? Math.clamp(2 * epochsAfter(search), width, WIDEST)
                 : Math.max(limits.windowEpochs(), width / 2);
       }
@@ -234,10 +251,13 @@ final class SendWindow implements Peers {
     private final long openedBefore = opened[asking.ordinal()];
     private final long askedAtMs = nowMs;
     private final int rows;
+    private final long firstEpoch;
     private final boolean wantsAReceipt;
     private boolean isAnswered;
 
-    /** Whether an answer has told anything. */
+    private long heardBeforeMs;
+
+    /** Whether an answer has told anything of its windows. */
     private boolean hasNews;
 
     Search(Router router, Obligations batch, Listener listener) {
@@ -245,6 +265,7 @@ final class SendWindow implements Peers {
       this.listener = listener;
       queue = router.queues[asking.ordinal()];
       rows = batch.size();
+      firstEpoch = batch.firstEpoch();
       if (router.sample == null && !router.owesAReceipt()) {
         router.heardAtMs = nowMs;
       }
@@ -257,19 +278,25 @@ final class SendWindow implements Peers {
 
     @Override
     public void answered(Answers answers) {
-      hear(answers.matches().size() > 0 || answers.coverage().through() >= 0);
+      hear(answers.matches().size() > 0 || answers.coverage().through() >= firstEpoch);
       listener.answered(answers);
     }
 
     @Override
     public void heardSilence(Coverage coverage) {
-      hear(coverage.through() >= 0);
+      hear(coverage.through() >= firstEpoch);
       listener.heardSilence(coverage);
     }
 
     private void hear(boolean isNews) {
       hasNews |= isNews;
-      router.heardAtMs = isNews ? nowMs : router.heardAtMs;
+      heardBeforeMs = router.heardAtMs;
+      if (router.owesAReceipt()) {
+        router.longestSilenceMs = Math.max(router.longestSilenceMs, nowMs - heardBeforeMs);
+      } else if (!isAnswered) {
+        router.longestSilenceMs = 0;
+      }
+      router.heardAtMs = nowMs;
       if (!isAnswered) {
         isAnswered = true;
         router.sample =
@@ -281,6 +308,7 @@ final class SendWindow implements Peers {
     @Override
     public void handedBack() {
       if (!hasNews) {
+        router.heardAtMs = heardBeforeMs; // To refuse is not to get on.
         router.refusedAtMs = nowMs;
         beginAgain();
       }

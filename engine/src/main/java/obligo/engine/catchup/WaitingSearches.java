@@ -5,8 +5,12 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import obligo.engine.owner.InstanceRoom;
 import obligo.engine.owner.Waits;
 import obligo.engine.rules.Plans;
@@ -32,6 +36,9 @@ final class WaitingSearches {
 
   /** A short backlog keeps its events in this part of the room, and need not decode them again. */
   private static final double MOST_KEPT = 1.0 / 32;
+
+  /** A rule is named to the operator if it has more than one in so many. */
+  private static final int NAMED_PART = 16;
 
   /**
    * Entries of one epoch, from the first up to the end.
@@ -148,18 +155,29 @@ final class WaitingSearches {
         && rulesAt(epoch).get(rule);
   }
 
+  /** Names the few rules that have most of them, since those are what loads the routers. */
   void countWaits(PendingInstances pending, Waits waits) {
-    runs.forEach(run -> countWaits(run, pending.epochInstances(run.epoch), waits));
+    Map<Plan, long[]> counts = new LinkedHashMap<>();
+    for (Run run : runs) {
+      long[] byRule =
+          counts.computeIfAbsent(plans.inForceAt(run.epoch), plan -> new long[plan.rules().size()]);
+      count(run, pending.epochInstances(run.epoch), byRule);
+    }
+    counts.forEach(
+        (plan, byRule) -> {
+          long all = LongStream.of(byRule).sum();
+          IntStream.range(0, byRule.length)
+              .filter(rule -> NAMED_PART * byRule[rule] > all)
+              .forEach(rule -> waits.addCostly(plan.rule(rule).source().name(), byRule[rule]));
+        });
   }
 
-  private void countWaits(Run run, @Nullable EpochInstances open, Waits waits) {
+  private void count(Run run, @Nullable EpochInstances open, long[] byRule) {
     BitSet rules = rulesAt(run.epoch);
-    Plan plan = plans.inForceAt(run.epoch);
     for (int entry = run.first; open != null && entry < run.end; entry++) {
       for (int slot = 0; open.isOpen(entry) && slot < open.slots(entry); slot++) {
-        if (open.isOpen(entry, slot) && rules.get(open.rule(entry, slot))) {
-          waits.addCostly(plan.rule(open.rule(entry, slot)).source().name(), 1);
-        }
+        int rule = open.rule(entry, slot);
+        byRule[rule] += open.isOpen(entry, slot) && rules.get(rule) ? 1 : 0;
       }
     }
   }

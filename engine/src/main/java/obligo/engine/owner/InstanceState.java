@@ -27,7 +27,9 @@ package obligo.engine.owner;
  * instance {@link #DECLARED} or {@link #STORED}.
  */
 public enum InstanceState {
-  /** It is in the pending set, and this monitor has yet to look at it. */
+  /**
+   * It is in the pending set, and this monitor has yet to look at it, or it waits for its routers.
+   */
   DECLARED,
   /** It is in a slab, with its trigger and its answers. It may wait there in its rule's lane. */
   LIVE,

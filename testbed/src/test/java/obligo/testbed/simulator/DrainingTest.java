@@ -91,6 +91,21 @@ class DrainingTest {
     assertThat(cluster.monitor(A).postponesInstances()).isFalse();
   }
 
+  /** The first requests fill the room, and only a later epoch could end them. None comes. */
+  @Test
+  void whenAllLedgersPauseThoseThatWaitForRoomStillGetTheVerdictsThatAreProved() {
+    var cluster =
+        new SmallCluster(List.of("a", "s"), RULE.replace("864000", "200"), Budget.DEFAULT);
+    cluster.failOver(A, Budget.forHeap(4 << 20));
+    cluster.idle(10, A, S);
+    cluster.seal(A, SmallCluster.events(REQ, 10_000, i -> i));
+    cluster.seal(S, SmallCluster.events(ACK, 100, i -> 9_999 - i));
+
+    cluster.virtual.runFor(300_000);
+
+    assertThat(cluster.verdictsOf("long")).hasSize(100).containsOnly(Verdict.MET);
+  }
+
   /** They leave epochs partly opened, as large epochs do with steps of the usual length. */
   private static Budget withShortSteps(long heapMib) {
     return new Budget(heapMib << 20, 2_000);
