@@ -17,6 +17,7 @@ import obligo.model.BadInput;
  */
 final class Frames extends ByteToMessageDecoder {
   private static final long INCOMPLETE = -1;
+  private static final int MOST_HEADER_BYTES = 16;
 
   /** One message. What its tag means is up to the protocol; it is never negative. */
   record Frame(long tag, byte[] body) {}
@@ -28,10 +29,11 @@ final class Frames extends ByteToMessageDecoder {
   }
 
   static ByteBuf encode(Frame frame) {
-    ByteBuf header = Unpooled.buffer(16);
-    writeVarint(header, frame.tag());
-    writeVarint(header, frame.body().length);
-    return Unpooled.wrappedBuffer(header, Unpooled.wrappedBuffer(frame.body()));
+    // To copy the body costs less than all that TLS does to a buffer of two parts.
+    ByteBuf whole = Unpooled.buffer(MOST_HEADER_BYTES + frame.body().length);
+    writeVarint(whole, frame.tag());
+    writeVarint(whole, frame.body().length);
+    return whole.writeBytes(frame.body());
   }
 
   @Override

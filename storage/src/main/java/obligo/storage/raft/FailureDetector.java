@@ -24,6 +24,9 @@ final class FailureDetector {
   private static final int COLLECTIONS_IN_A_TIMEOUT = 5;
   private static final int TIMEOUTS_BETWEEN_PULSES = 2;
 
+  /** Every process of a healthy cluster waits a little for a core, and that is no news. */
+  private static final int TIMEOUTS_BETWEEN_PULSES_WITH_ROOM = 20;
+
   private final Peers peers;
   private final ProcessHealth health;
   private final Duration timeout;
@@ -115,8 +118,13 @@ final class FailureDetector {
 
   /** Keeps the others told while anybody is slowed down, since later it may be unable to. */
   void review() {
-    boolean isDue = System.nanoTime() - toldNanos > TIMEOUTS_BETWEEN_PULSES * timeout.toNanos();
-    if (ownSlowdown() > toldSlowdown || (isDue && Math.max(toldSlowdown, slowdown()) > 1)) {
+    int worst = Math.max(toldSlowdown, slowdown());
+    int timeouts =
+        worst > ProcessHealth.MOST_SLOWDOWN_WITH_ROOM
+            ? TIMEOUTS_BETWEEN_PULSES
+            : TIMEOUTS_BETWEEN_PULSES_WITH_ROOM;
+    boolean isDue = System.nanoTime() - toldNanos > timeouts * timeout.toNanos();
+    if (ownSlowdown() > toldSlowdown || (isDue && worst > 1)) {
       toldNanos = System.nanoTime();
       toldSlowdown = ownSlowdown();
       for (int seat : peers.others()) {

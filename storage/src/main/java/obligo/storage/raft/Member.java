@@ -252,6 +252,7 @@ public final class Member implements AutoCloseable {
     server.start();
     wholeLog.noteRatisStarted();
     RatisTimeout.ignorePauses(server);
+    RatisUpdater.stopPolling(division);
   }
 
   /** Lets it lead, now that whoever hears of that can find this member. */

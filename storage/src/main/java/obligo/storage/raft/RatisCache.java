@@ -1,6 +1,5 @@
 package obligo.storage.raft;
 
-import java.lang.reflect.Field;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIndex;
 import org.apache.ratis.util.AwaitToRun;
@@ -15,7 +14,9 @@ final class RatisCache {
    * file may be about to be renamed.
    */
   static void allowEviction(RaftLog log) {
-    var safe = (RaftLogIndex) field(field(log, "fileLogWorker"), "safeCacheEvictIndex");
+    var safe =
+        (RaftLogIndex)
+            RatisFields.get(RatisFields.get(log, "fileLogWorker"), "safeCacheEvictIndex");
     var _ = safe.updateToMax(log.getFlushIndex() - 1, _ -> {});
   }
 
@@ -24,16 +25,6 @@ final class RatisCache {
    * waiting for. Stopping it first, with no lock held, is the only way round that we have found.
    */
   static void stopEviction(RaftLog log) {
-    ((AwaitToRun) field(log, "cacheEviction")).close();
-  }
-
-  static Object field(Object owner, String name) {
-    try {
-      Field field = owner.getClass().getDeclaredField(name);
-      field.setAccessible(true);
-      return field.get(owner);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("this version of Ratis has no field " + name, e);
-    }
+    ((AwaitToRun) RatisFields.get(log, "cacheEviction")).close();
   }
 }

@@ -1,6 +1,5 @@
 package obligo.storage.raft;
 
-import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.server.DivisionProperties;
@@ -55,7 +54,8 @@ final class RatisTimeout {
     extraMs = Math.min(VOTES_IN_TIMEOUT * voteMs, MOST_EXTRA.toMillis());
     long wantedMs = longestUsualMs() + forSlowFollowers.toMillis();
     if (wantedMs != properties.maxRpcTimeoutMs()) {
-      set(wantedMs);
+      RatisFields.set(
+          properties, "rpcTimeoutMax", TimeDuration.valueOf(wantedMs, TimeUnit.MILLISECONDS));
     }
   }
 
@@ -80,16 +80,6 @@ final class RatisTimeout {
    * one setting for that also keeps a former leader out of elections for as long.
    */
   static void ignorePauses(RaftServer server) {
-    ((JvmPauseMonitor) RatisCache.field(server, "pauseMonitor")).stop();
-  }
-
-  private void set(long millis) {
-    try {
-      Field field = properties.getClass().getDeclaredField("rpcTimeoutMax");
-      field.setAccessible(true);
-      field.set(properties, TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS));
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("this version of Ratis keeps its timeout elsewhere", e);
-    }
+    ((JvmPauseMonitor) RatisFields.get(server, "pauseMonitor")).stop();
   }
 }

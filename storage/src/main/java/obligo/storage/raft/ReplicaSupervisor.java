@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaSupervisor.class);
   private static final int ROUNDS_IN_ELECTION_TIMEOUT = 3;
+  private static final long FIRST_ROUND_NANOS = System.nanoTime();
 
   /** Starts a member on the disk as it is. */
   @FunctionalInterface
@@ -53,6 +54,9 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
   private final HeldPledges heldPledges = new HeldPledges();
   private final Set<Integer> givenUp = ConcurrentHashMap.newKeySet();
   private final CountDownLatch closing = new CountDownLatch(1);
+
+  // On one latch, each of the two threads would wake the other whenever its own wait ran out.
+  private final CountDownLatch watchdogClosing = new CountDownLatch(1);
   private final CountDownLatch closed = new CountDownLatch(1);
   private final AtomicBoolean isSnapshotWanted = new AtomicBoolean();
   private final Hold trimming = new Hold();
@@ -197,7 +201,7 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
           onUnreadable.accept(new UnreadableData("in " + disk.root() + ", " + e.getMessage()));
         } catch (IOException | RuntimeException e) {
           complain("has stopped, and will start again", e);
-          pause(settings.electionTimeout().toNanos());
+          pause(closing, settings.electionTimeout().toNanos());
         }
       }
     } finally {
@@ -209,7 +213,7 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
     while (!isClosing()) {
       peers.detector().review();
       member().ifPresent(this::stepDownIfStuck);
-      pause(roundNanos());
+      pause(watchdogClosing, untilNextRoundNanos());
     }
   }
 
@@ -223,8 +227,10 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
     }
   }
 
-  private long roundNanos() {
-    return settings.electionTimeout().toNanos() / ROUNDS_IN_ELECTION_TIMEOUT;
+  /** All of a process's replicas have their rounds together, while that code is in the caches. */
+  private long untilNextRoundNanos() {
+    long roundNanos = settings.electionTimeout().toNanos() / ROUNDS_IN_ELECTION_TIMEOUT;
+    return roundNanos - (System.nanoTime() - FIRST_ROUND_NANOS) % roundNanos;
   }
 
   private void keep(Members members, RecoveryBarrier barrier) throws IOException {
@@ -285,7 +291,7 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
       scrubber.scrub();
       shelfMender.scrub();
       running.setLacksAFile(scrubber.lacksAFile());
-      watchForSilence(running, roundNanos());
+      watchForSilence(running, untilNextRoundNanos());
     }
     return Optional.empty();
   }
@@ -293,7 +299,7 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
   private void watchForSilence(Member running, long nanos) {
     long until = System.nanoTime() + nanos;
     for (long left = nanos; left > 0 && !isClosing(); left = until - System.nanoTime()) {
-      pause(Math.min(left, electionTimer.review(running)));
+      pause(closing, Math.min(left, electionTimer.review(running)));
     }
   }
 
@@ -427,17 +433,18 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
     return closing.getCount() == 0;
   }
 
-  private void pause(long nanos) {
+  private void pause(CountDownLatch end, long nanos) {
     try {
-      boolean _ = closing.await(nanos, TimeUnit.NANOSECONDS);
+      boolean _ = end.await(nanos, TimeUnit.NANOSECONDS);
     } catch (InterruptedException e) {
-      closing.countDown();
+      stop();
     }
   }
 
   /** Begins to stop, and does not wait. */
   public void stop() {
     closing.countDown();
+    watchdogClosing.countDown();
   }
 
   @Override

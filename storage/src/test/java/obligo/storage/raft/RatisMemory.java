@@ -12,7 +12,7 @@ public final class RatisMemory {
 
   /** The closed files whose entries it holds whole. */
   public static long cachedFiles(Journal journal) {
-    Object cache = RatisCache.field(logOf(journal), "cache");
+    Object cache = RatisFields.get(logOf(journal), "cache");
     try {
       Method count = cache.getClass().getDeclaredMethod("getCachedSegmentNum");
       count.setAccessible(true);
@@ -29,7 +29,7 @@ public final class RatisMemory {
   }
 
   static Member memberOf(Journal journal) {
-    return ((Replica) RatisCache.field(journal, "replica")).supervisor().member().orElseThrow();
+    return ((Replica) RatisFields.get(journal, "replica")).supervisor().member().orElseThrow();
   }
 
   private static RaftLog logOf(Journal journal) {
