@@ -111,7 +111,7 @@ public enum Format {
   REPLICATION(Scope.BETWEEN_PROCESSES, 'P', 9),
 
   /** What monitors say in their sessions. */
-  MONITOR_FRAMES(Scope.BETWEEN_PROCESSES, 'F', 10),
+  MONITOR_FRAMES(Scope.BETWEEN_PROCESSES, 'F', 11),
 
   /** The binary body of {@code POST /v1/batches}. */
   BATCH_REQUEST(Scope.EXTERNAL, 'B', 1),

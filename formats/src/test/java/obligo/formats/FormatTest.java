@@ -49,6 +49,7 @@ class FormatTest {
           "monitor-frames.7",
           "monitor-frames.8",
           "monitor-frames.9",
+          "monitor-frames.10",
           "replication.4",
           "replication.5",
           "replication.6",
