@@ -61,6 +61,8 @@ What each change gained by itself:
 
 The patience with slow hubs has no measurement, and no test of its own.
 
+**At full size,** with `random` 91006 on 320 cores, the durable path's part of the profiled nodes' steps fell from 25% to 2% under load, and from 77% to 1% after it. The first run had only the shared sets. The second also stored far fewer instances, by another change, so this does not say which did more. Neither run finished.
+
 **The cost.** In a burst of gaps, an `undecided` can come up to 310 ms later. A deadline of a decided instance is read a few times, where it was read once. If most of a group is closed for good, each search of its past waits 700 ms longer.
 
 ## What went wrong on the way
