@@ -39,8 +39,8 @@ public enum Disks {
    */
   SITES {
     private static final int ROUND_TRIP_MS = 45;
-    private static final int SYNC_MS = 10;
-    private static final int EVENTS_A_MS = 80;
+    private static final int SYNC_MS = 25;
+    private static final int EVENTS_A_MS = 400;
 
     @Override
     long saveMs(SplittableRandom random, long events) {
