@@ -104,6 +104,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Rounds, thin flows and coverage in the new core](rounds-and-thin-flows.md)
 - [A late reply that waited behind a new round](a-late-reply-behind-a-new-round.md)
 - [When nodes write records, and write to each other](when-nodes-write.md)
+- [What a wait is worth: the stages of a verdict's delay, and the packets of quiet nodes](what-a-wait-is-worth.md)
 
 ## Deadlines of days
 

@@ -8,7 +8,7 @@ and a sweep of the open instances at both ends. On a quiet Meridian, messages we
 ## The design
 
 **A record waits by the age of its news** (`RecordTimer`): until 250 ms after the oldest epoch that may have proved one of its verdicts was saved. By then a turn and the hubs' rounds are over. News that is older waits 10 ms.
-So the slowest verdicts are no slower, and the median is.
+So the slowest verdicts are no slower, and the median is. A [full record or packet](what-a-wait-is-worth.md) no longer waits.
 
 **Two nodes write in alternate epochs** (`Turns`). Each sends five packets a second, and an obligation and its answer each wait one epoch at most.
 

@@ -53,3 +53,5 @@ up to 20 ms from the margin that real processes need ([P8](p8-five-epochs.md)). 
 The horizon and the other later fixes have raised the figure for Meridian at 250 to 25.8% of messages and 28.8% of bytes. The rates from which the promise holds were not measured again, and are probably a little higher.
 
 **With uneven saves, `orders` at 1,250 does not keep the promise.** The figures above are of even ones. With the simulator's present default its messages are 15%, and 8.9% at 2,500 ([the last check](../the-last-check-before-0-3-0.md#messages-are-over-a-tenth-at-1250-events-a-second)).
+
+**A later attempt failed.** [The packets of 400 quiet nodes were counted by kind](../what-a-wait-is-worth.md#quiet-nodes), and five ways to send fewer were measured. Each saved under a fifth, and would make some verdicts later.
