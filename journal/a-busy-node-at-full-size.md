@@ -31,12 +31,13 @@ A closed loop then showed why such a node does not come back. **A late owner out
 | A filter is written only once long windows have sought a key for each eight rows of a segment. The next segment to leave the heap is written ahead, on a thread of the scratch | that warehouse's events in a settler alone, with 300 keys a second asked over 330 epochs. Its thread's µs an event, and its longest epoch | 3.0 to 3.6; 168 ms | 1.3; 22 ms |
 | A late owner works beside its settler's backlog, and opens less while that has one. Keys that want nothing of a segment count as spared | a service with 45,000 events a second whose owner is held up for 35 s, at 2.5 times its measured time | 2.0 of 4.1 million verdicts after 16 s | all after 14 s |
 | A hub's sessions decode and encode on workers. Only the guessing of keys is shared, so that comes first | one hub in the second second of 400 simulated nodes, counting four cores | 0.52 s | 0.35 s on its critical path |
+| A segment chains an index's keys in up to 32 stripes, by their first bits. Each router's feed had walked all keys to find its own, which took 29% of the nodes' monitors on `random` at full size, and 39% after the load | feeds of 112,000 keys from a settler's heap, in ns a key for 1, 8, 16 and 32 routers | 190; 870; 1,670; 3,240 | 320; 280; 280; 280 |
 | A step looks only at the sessions that have something to encode, and not at all of them | not measured. The search took 6 to 8% of the monitors of Meridian's settlers at full size | | |
 | A command that is read back from the log is decoded only as far as it is asked for | not measured. The second decoding was a third of the reading of old epochs, or 15% of the warehouse's time after the load | | |
 
 The two parts of the first row were not measured apart. By the real profile, the filters are a little over half.
 
-**The price.** Writing segments takes as much of a core as before, on another thread, and a segment may be written that is then dropped. A settler whose long windows are few searches each segment for them. A busy hub wakes up to five more threads.
+**The price.** Writing segments takes as much of a core as before, on another thread, and a segment may be written that is then dropped. A settler whose long windows are few searches each segment for them. A single feed of all keys must now sort them. A busy hub wakes up to five more threads.
 
 ## What gave nothing
 

@@ -59,7 +59,7 @@ Twelve real processes with heaps of 256 MiB made scratch files and gave them bac
 
 ## What is left
 
-Each hub's feed walks all the keys of a segment to find its own, which is dearer on the disk. A batch that reads only states still has the events of its window filed, to learn of the gaps.
+A batch that reads only states still has the events of its window filed, to learn of the gaps.
 
 ## What we did not take
 

@@ -35,6 +35,7 @@ No further way to a false verdict was found.
 | Place | What it leaves out | Who may rely on it, and why |
 | --- | --- | --- |
 | `KeyIndex`, `Scan` | Evicted segments | A missing epoch has no segment, and is read again. |
+| `Segment.groupsOf` | Stripes of other routers' keys | A feed's keys are one range, and every stripe that overlaps it is walked. |
 | `SegmentFilter` | Segments without a key | All forms. A short prefix bypasses it, and gaps are read apart. |
 | `KeyedBatch` | Counts, or later matches | By the row's need. |
 | `Allowances` | Tests of a hot key | The row is declined or its batch becomes patient, and is never answered as empty. |

@@ -86,4 +86,10 @@ public record Feed(
   public boolean has(long keyHigh) {
     return KeyDigest.partition(keyHigh, partitions) == partition;
   }
+
+  /** False only if it has no key from the one through the other, which are taken as unsigned. */
+  public boolean hasAnyOf(long leastHigh, long mostHigh) {
+    return KeyDigest.partition(leastHigh, partitions) <= partition
+        && partition <= KeyDigest.partition(mostHigh, partitions);
+  }
 }

@@ -23,17 +23,10 @@ final class EventFeed extends OpenBatch {
 
   @Override
   int findEvents(Segment segment, long last, int mostMatches) {
-    var groups = new IntArrayList();
     int first = segment.firstRowFrom(Math.max(through(), fedThrough) + 1);
     fedThrough = last;
     int end = segment.firstRowFrom(Math.min(last, lastEpoch()) + 1);
-    for (int group = segment.newestOf(index);
-        group >= first;
-        group = segment.earlierOfIndex(group)) {
-      if (group < end && feed.has(segment.high(group))) {
-        groups.add(group);
-      }
-    }
+    IntArrayList groups = segment.groupsOf(index, feed, first, end);
     if (groups.isEmpty()) {
       return 1;
     }
@@ -42,7 +35,7 @@ final class EventFeed extends OpenBatch {
     matches.setUnordered();
     matches.reserve(groups.size());
     for (int at = 0; at < groups.size(); at++) {
-      int group = groups.getInt(groups.size() - 1 - at);
+      int group = groups.getInt(at);
       matches.addFed(
           segment.high(group),
           segment.low(group),

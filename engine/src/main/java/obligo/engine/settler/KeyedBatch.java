@@ -257,7 +257,7 @@ final class KeyedBatch extends OpenBatch {
   /** Rare events are in few segments, and no key need be sought in the others. */
   private boolean hasAnyIndexOf(Segment segment) {
     for (int row = 0; row < traits.length; row++) {
-      if (indexOf(row) >= 0 && segment.newestOf(indexOf(row)) >= 0) {
+      if (indexOf(row) >= 0 && segment.hasIndex(indexOf(row))) {
         return true;
       }
     }

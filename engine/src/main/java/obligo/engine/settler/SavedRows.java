@@ -37,7 +37,6 @@ final class SavedRows {
       int[] starts) {}
 
   private final Scratch.Words words;
-  private final int indexes;
   private final int epochCount;
   private final long rowsAt;
   private final long bucketsAt;
@@ -47,12 +46,11 @@ final class SavedRows {
 
   private SavedRows(Scratch.Words words, long eventWords, Arrays arrays) {
     this.words = words;
-    indexes = arrays.newestOfIndex.length;
     epochCount = arrays.epochs.length;
     rowsAt = eventWords;
     bucketsAt = rowsAt + (long) ROW_WORDS * arrays.rows;
     indexesAt = bucketsAt + Math.ceilDiv(arrays.buckets.length, 2);
-    epochsAt = indexesAt + Math.ceilDiv(indexes, 2);
+    epochsAt = indexesAt + Math.ceilDiv(arrays.newestOfIndex.length, 2);
     startsAt = epochsAt + epochCount;
   }
 
@@ -152,8 +150,8 @@ final class SavedRows {
     return intAt(bucketsAt, number);
   }
 
-  int newestOfIndex(int index) {
-    return index < indexes ? intAt(indexesAt, index) : 0;
+  int newestOfIndex(int chain) {
+    return intAt(indexesAt, chain);
   }
 
   long epoch(int place) {

@@ -8,10 +8,12 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 import obligo.model.Event;
 import obligo.model.Prefetch;
+import obligo.protocol.Feed;
 import obligo.protocol.Gap;
 import obligo.state.Scratch;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,11 @@ final class Segment {
   static final int WIDTH = 8;
 
   private static final int EPOCH_BITS = 12;
+  private static final int MOST_STRIPE_BITS = 5;
+
+  /** A segment has one stripe for each so many rows. */
+  private static final int ROWS_A_STRIPE = 64;
+
   private static final int EMPTY_BYTES = 320;
   private static final int EPOCH_BYTES = 20;
   private static final int GAP_BYTES = 40;
@@ -57,7 +64,15 @@ final class Segment {
 
   private final int shift;
 
-  /** Each index's groups are chained too. The first has the newest plus one, by index. */
+  /**
+   * Each index's groups are chained too, in <b>stripes</b> by so many first bits of their digests,
+   * so that a feed walks only its own part of the keys.
+   */
+  private final int stripeBits;
+
+  private final BitSet indexes = new BitSet(0);
+
+  /** By index and stripe, the newest group plus one. */
   private int[] newestOfIndex = {};
 
   private int[] earlierOfIndex;
@@ -95,6 +110,10 @@ final class Segment {
     events = new Event[capacity];
     earlierOfIndex = new int[capacity];
     shift = Long.numberOfLeadingZeros(Math.max(1, capacity));
+    stripeBits =
+        Math.min(
+            MOST_STRIPE_BITS,
+            Integer.numberOfTrailingZeros(Integer.highestOneBit(capacity / ROWS_A_STRIPE | 1)));
     buckets = new int[1 << (Long.SIZE - shift)];
     bytes = EMPTY_BYTES + (long) ROW_BYTES * capacity;
   }
@@ -287,11 +306,24 @@ final class Segment {
     cells[row * WIDTH + EARLIER] = newest;
     cells[row * WIDTH + COUNT] = 1;
     buckets[bucketOf(high)] = row + 1;
-    earlierOfIndex[row] = newestOf(index(row));
-    if (index(row) >= newestOfIndex.length) {
-      newestOfIndex = Arrays.copyOf(newestOfIndex, 2 * index(row) + 1);
+    int index = index(row);
+    if (!indexes.get(index)) {
+      addIndex(index);
     }
-    newestOfIndex[index(row)] = row + 1;
+    int chain = index << stripeBits | (int) (high >>> 1 >>> (Long.SIZE - 1 - stripeBits));
+    earlierOfIndex[row] = newestOfIndex[chain] - 1;
+    newestOfIndex[chain] = row + 1;
+  }
+
+  private void addIndex(int index) {
+    indexes.set(index);
+    int known = newestOfIndex.length >> stripeBits;
+    if (index >= known) {
+      int room = Math.max(index + 1, 2 * known);
+      newestOfIndex = Arrays.copyOf(newestOfIndex, room << stripeBits);
+      // The first stripe is within the estimate for rows.
+      bytes += (long) Integer.BYTES * (room - known) * ((1 << stripeBits) - 1);
+    }
   }
 
   /** The first row of this epoch or a later one, or the size if there is none. */
@@ -336,17 +368,29 @@ final class Segment {
     return newestIn(bucketOf(high));
   }
 
-  /** The newest group of an index, or -1. */
-  int newestOf(int index) {
-    if (saved != null) {
-      return saved.newestOfIndex(index) - 1;
-    }
-    return index < newestOfIndex.length ? newestOfIndex[index] - 1 : -1;
+  boolean hasIndex(int index) {
+    return indexes.get(index);
   }
 
-  /** The group before this one in its index, or -1. */
-  int earlierOfIndex(int group) {
-    return saved == null ? earlierOfIndex[group] : saved.earlierOfIndex(group);
+  /** The groups of an index from one row until another that are a feed's, in their order. */
+  IntArrayList groupsOf(int index, Feed feed, int first, int end) {
+    var groups = new IntArrayList();
+    for (long stripe = 0; hasIndex(index) && stripe < 1 << stripeBits; stripe++) {
+      long least = stripe << 1 << (Long.SIZE - 1 - stripeBits);
+      if (!feed.hasAnyOf(least, least | -1L >>> stripeBits)) {
+        continue;
+      }
+      int chain = index << stripeBits | (int) stripe;
+      int group = (saved == null ? newestOfIndex[chain] : saved.newestOfIndex(chain)) - 1;
+      while (group >= first) {
+        if (group < end && feed.has(high(group))) {
+          groups.add(group);
+        }
+        group = saved == null ? earlierOfIndex[group] : saved.earlierOfIndex(group);
+      }
+    }
+    Arrays.sort(groups.elements(), 0, groups.size());
+    return groups;
   }
 
   /** The next group of a chain, or -1. */
