@@ -528,7 +528,7 @@ public final class Ledger implements AutoCloseable {
   }
 
   private synchronized boolean hasALongBacklog() {
-    return failure == null && backlog.waitingBytes() > REQUEST_BYTES;
+    return failure == null && backlog.waitingBytes() > 2 * REQUEST_BYTES;
   }
 
   private void pipeline() {
