@@ -73,6 +73,43 @@ Nothing was tuned on these ten `random` workloads. The figures are both copies a
 Seed 9109 misses the goal, and so does 9101 once headers are counted. In 9109 each event brings a uuid that is new to its node. Those alone take 15.2 of the 18.3 bytes, and the goal leaves 16.9.
 Events that were nothing but such uuids would take nearly twice the collector's bytes under any codec, so the goal cannot hold for every workload.
 
+## A leader that is short of time
+
+[The busiest nodes' saves fell behind](bugs/p303-the-busiest-nodes-saves-fell-behind.md), since every acknowledgement waits for one packing and one unpacking. These are the busiest nodes of three fresh workloads, with 1,700 events an entry, on C2: bytes an event, and nanoseconds to pack and to unpack.
+
+| | orders | ads | random-addressed |
+| --- | --- | --- | --- |
+| the model | 8.1; 908, 686 | 11.4; 1,160, 813 | 4.9; 824, 578 |
+| the model and deflate in turn | 13.1; 1,010, 556 | 22.7; 1,749, 877 | 8.8; 629, 331 |
+| the JDK's deflate | 18.7; 567, 185 | 27.6; 804, 259 | 11.5; 341, 114 |
+| zstd, each entry alone | 18.8; 142, 72 | 27.1; 150, 74 | 11.3; 81, 43 |
+| **as it is** | 32.2; 40, 15 | 45.8; 31, 11 | 21.7; 12, 4 |
+
+| option | why or why not |
+| --- | --- |
+| zstd | It gives the most for its time. But a follower may be unable to load it, so each would have to say so, in a new format. It saves only 12% on Meridian. This is the next step if the bytes matter |
+| deflate, and then as it is | [Built first](deflating-when-short-of-time.patch). We had expected it to be far cheaper than the model, and it takes half the time. The modelled entries between deflated ones lacked their parents, and so took longer |
+| to stop packing whenever a follower is behind | A narrow link puts it behind too, and would get more bytes just then |
+| **a budget of time, and beyond it as it is** | Chosen. Followers could always read such entries |
+
+`PackingBudget` gives a stream a tenth of the time that passes, with its waits for a core. At a debt of 150 ms the stream stops packing until all is repaid, so it packs in long stretches. A follower that is more starved than its leader raises the price by their ratio, which the pulses tell.
+
+**What it costs.** Unpacked copies take two to four times the bytes. Healthy Meridian at full size reaches the budget at its busiest nodes, and its total share went from 62% to 74% in one run.
+A node whose packing needs over a tenth of the time, and whose link carries its copies only if they are packed, now falls behind. We did not build that case. `check --sample` predicts packed copies.
+
+### On a starved machine
+
+One ledger sent 120,000 events a second with text keys, and three times as many for 2 s. Its node's three replicas were 40 ms apart, and shared three cores with 15 spinning threads. These are the typical and the slowest 1% of saves over 16 to 20 s, in seconds, with each run shown.
+
+| | on a disk that others used too | in memory, with a busy process's heap |
+| --- | --- | --- |
+| before | 12.9; 15.5 | 10.0; 12.4 and 9.6; 12.2 |
+| a budget of a fifth, with deflate | 6.7; 8.8 | |
+| a budget of a tenth, and [the window of bytes](pipelining-appends.md#a-window-of-bytes) | 4.6; 5.9 | 0.6; 1.8 and 0.7; 2.3 |
+
+The node sent 220 MB in place of 68. What is left in memory is the burst. The first column's runs also had a small heap, and the leader spent a quarter of its time in collections.
+On that disk, the thread that writes the leader's log was busy nine tenths of the time. A file of the log takes only three full entries, and each new one costs three more syncs and a MiB of zeros. Larger files for busy journals were not tried, since Ratis keeps three in the heap.
+
 ## Disks
 
 Disks are unchanged. A journal is read from any epoch, so each entry would have to be packed alone. That gives 18.4, 17.8, 18.3 and 7.5 bytes on the first four workloads, which saves 25 to 74%.

@@ -40,6 +40,14 @@ The first run of all also lost a process: a witness of a close listed its folder
 
 **Tests.** `DistantFollowersTest`, `AppendWindowTest`, and `RandomFaultsTest` with `-Dapart=20`, which was run once and held.
 
+## A window of bytes
+
+[A starved node fell behind](bugs/p303-the-busiest-nodes-saves-fell-behind.md) with its threads mostly idle. A busy follower has a window of one, so a command's first piece went alone, and the rest a round trip later. A backlog moved by 1 MiB in each round trip, packing and syncs included.
+
+Now, while 256 KiB or more are on their way, only the bytes are limited: to what the follower last saved in a second, between 1 and 3 MiB. One whose last append failed or took a second keeps the old window.
+The first version lacked that last condition. Reading it again showed that a slow disk would then be sent a stream of small appends, each with a sync of its own.
+Larger appends would have overlapped nothing. More than 3 MiB would let three groups fill the 16 MiB that a connection may hold. [What it gains](packed-copies.md#on-a-starved-machine) was measured with the budget for packing.
+
 ## What else a verdict waits for
 
 The hub gathers records for up to 12 ms, and the `Proposer` commands for up to 20 ms. Both send at once if they were idle. That is most of the 13 ms above the least, and each shorter wait would cost entries, so they were left.

@@ -3,8 +3,7 @@
 **Problem.** At full size Meridian took 90 cores, of which monitors took 26. An idle process took 0.09 cores, and the target is 0.02.
 **The target is missed.** A fifth of the wake-ups and nearly a third of the system calls are gone, but only 6% of a node's processor time.
 
-**This is not in the product.** It is [a patch](the-fixed-cost-of-replication.patch) against `60cf3be1`. Its one run of the fault check's `quick`, seed 626643, failed four promises of time, with no verdict wrong or lost.
-Its cores were full, and verdicts were 13 s late before the first fault, so that may prove nothing. But nobody has shown that failover is no slower, nor attacked it. Run that seed with and without it on idle cores before taking it.
+The trial is [a patch](the-fixed-cost-of-replication.patch) against `60cf3be1`. [Its simpler half](#what-was-taken) is in the product.
 
 ## How it was measured
 
@@ -77,4 +76,35 @@ Two options were weighed and not built:
 - **To send the third copy only with heartbeats** would save a third of the followers' work, or about 8% of a quiet node. But each pause of the one prompt follower would delay answers, and the third copy would lack up to 300 ms.
 - **Fewer entries in the verdict log.** An earlier trial cut its syncs from 136 a second to 75 with 50 ms between entries, and to 89 by letting the checksum wait. Each made the median verdict 10 ms later.
 
-**Tests.** `WakeUpsTest` bounds the wake-ups of an idle group, and checks who sends a small batch. `TimeoutsTest` has the deadlines.
+## What was taken
+
+The product has the kept signal, `Timeouts`, the second latch, the common rounds, the frame in one buffer, and the rarer pulses. The rest gave under 2% together, and sends under Ratis's lock or replaces its executor.
+Two clusters of the quiet kind ran at once on the same four cores, one with each build. This is one pair, without compilers and collectors.
+
+| | before | after |
+| --- | --- | --- |
+| a node: ms and wake-ups a second | 150; 742 | 143; 634 |
+| a process of the log | 194; 1,779 | 186; 1,598 |
+
+The fault check's `quick` ran with seed 626643, once in each way, on four cores. No run had a wrong or lost verdict. Where the cores are full, the two builds differ in both directions.
+
+| options | cores, when healthy | without | with |
+| --- | --- | --- | --- |
+| none | full | broke four promises of time | broke three |
+| `--crowded` | 77 to 100% | held | **broke `on-time-again`**: nine verdicts of the cold start, before any fault |
+| `--crowded --lean` | mostly half idle, once warm | held; back 0.9 s after a kill and 2.8 s after a pause | held; 1.1 s and 2.7 s |
+
+**At full size replication still took 44 cores,** in a run with [the budget for packing](packed-copies.md#a-leader-that-is-short-of-time) and without these changes. By its profiles, about 6 apply the verdict log, 7 pack and unpack, and 31 are the cost of each batch. That has no hot spot. This is a quiet node here, on the quick compiler:
+
+| thread | share of the process, without packing |
+| --- | --- |
+| the copy port: TLS and sockets | 10.5% |
+| the log's writer and its syncs | 6.1% |
+| our writer, mostly in Ratis's handling of a client's request | 5.6% |
+| the applier | 4.6% |
+| the supervisor and its watchdog, before these changes | 4.8% |
+| receivers; senders; Ratis's two other threads | 3.4%; 2.7%; 2.7% |
+
+Ratis's metadata entries, its metrics and notices of commits were gone already. So the prototype's 10 cores need fewer appends, which delays saves, or several nodes in one log.
+
+**Tests.** `WakeUpsTest` bounds the wake-ups of an idle group, and `TimeoutsTest` has the deadlines.
