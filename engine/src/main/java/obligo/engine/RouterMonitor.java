@@ -71,9 +71,9 @@ final class RouterMonitor extends LaneMonitor implements Peers {
 
   /** A hub has no journal to index and few instances, so its routers have the room of those. */
   static HubLimits limitsOf(MonitorContext context, int routers) {
+    long batchBytes = context.limits().instanceBytes().getAsLong() / routers;
     return new HubLimits(
-        context.limits().ofSettler().get().indexBytes() / 2 / routers,
-        context.limits().instanceBytes().getAsLong() / routers);
+        context.limits().ofSettler().get().indexBytes() / 2 / routers, batchBytes, batchBytes / 2);
   }
 
   /** The keys that one of so many routers of a hub remembers. */

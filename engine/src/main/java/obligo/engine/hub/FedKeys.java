@@ -23,7 +23,7 @@ final class FedKeys {
 
   private static final int CHUNK_BITS = 7;
   private static final int CHUNK = 1 << CHUNK_BITS;
-  private static final int ENTRY_BYTES = WIDTH * Long.BYTES + Integer.BYTES;
+  static final int ENTRY_BYTES = WIDTH * Long.BYTES + Integer.BYTES;
   private static final long[] NO_CHUNK = {};
 
   /** A ring. Each chunk ends with the last epoch of its entries. */

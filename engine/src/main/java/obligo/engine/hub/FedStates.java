@@ -35,7 +35,7 @@ final class FedStates implements Rendezvous.Store {
       Comparator.comparingLong(Change::epoch).thenComparing(change -> !change.isReset);
 
   /** With its part of a key and of the table. */
-  private static final int CHANGE_BYTES = 128;
+  static final int CHANGE_BYTES = 128;
 
   /** Forgetting visits every key, so it waits for so many epochs, or until changes have doubled. */
   private static final int TRIM_EPOCHS = 256;

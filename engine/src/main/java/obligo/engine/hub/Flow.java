@@ -36,6 +36,9 @@ final class Flow {
   /** Only a backlog has members feed more of their past than this. */
   private static final int LATE_EPOCHS = 600;
 
+  /** A pass is no longer than this while it is not known how much room an epoch takes. */
+  private static final int GUESSED_EPOCHS = 256;
+
   /** So many obligations in a short time are no thin flow, and do not wait for a sample. */
   private static final int FLOOD_ROWS = 64;
 
@@ -86,8 +89,13 @@ final class Flow {
   /** The newest epoch as of the last round. */
   private long tendedAt;
 
-  /** Whether the rendezvous has served a late row since then. */
-  private boolean hasServedLate;
+  private final OldestAsked oldestAsked = new OldestAsked();
+
+  /** The rendezvous may have forgotten the epochs before this one. */
+  private long keptFrom;
+
+  /** How many epochs of its feed all its passes have room for. */
+  private long epochsThatFit;
 
   /** Whether the last rendezvous has had to forget epochs for want of room. */
   private boolean isCramped;
@@ -109,7 +117,7 @@ final class Flow {
   boolean offer(RoutedBatch batch, int row, Members place, boolean readsFields) {
     boolean isTaken = current != null && current.offer(batch, row, place, readsFields);
     saved += isTaken ? place.nodes.length : 0;
-    hasServedLate |= isTaken && batch.rows().from(row) < tendedAt - longestPast - TRIAL_EPOCHS;
+    oldestAsked.note(batch.rows().from(row));
     return isTaken;
   }
 
@@ -134,7 +142,6 @@ final class Flow {
     IntStream.of(rest.place().nodes).forEach(members::set);
     if (suitsAPass(rest)) {
       past.add(rest, nowMs);
-      serveWaiting(nowMs);
       return;
     } else if (isWorthFeeding(rest)) {
       retire();
@@ -161,10 +168,41 @@ final class Flow {
 
   /** Gives routes to searches that have waited for one. */
   void serveWaiting(long nowMs) {
-    if (past.isAnyWaiting()) {
+    if (past.isDue(nowMs)) {
       long newest = Math.max(present, agenda.newestEpoch());
-      past.serve(nowMs, newest, current == null ? newest : current.firstEpoch(), rowsAnEpoch());
+      long kept = current == null ? newest : current.firstEpoch();
+      boolean isGuess = Double.isNaN(measuredRate());
+      long fit = isGuess ? Math.min(epochsThatFit, GUESSED_EPOCHS) : epochsThatFit;
+      past.serve(new PastFeeds.Terms(newest, kept, rowsAnEpoch(measuredRate()), fit), nowMs);
     }
+  }
+
+  /** It is NaN if nothing has been fed yet. */
+  private double measuredRate() {
+    double ofAPass = past.rate();
+    return !Double.isNaN(ofAPass)
+        ? ofAPass
+        : Double.isNaN(feedRate) && current != null ? current.rate() : feedRate;
+  }
+
+  /** The heap that each epoch of a pass would take. It is 0 for a flow that is only forwarded. */
+  double bytesAnEpoch() {
+    boolean isFed = current != null || past.isActive();
+    return isFed ? rowsAnEpoch(measuredRate()) * Rendezvous.bytesARow(feed) : 0;
+  }
+
+  void setEpochsThatFit(long epochs) {
+    epochsThatFit = epochs;
+  }
+
+  /** By how many epochs its latest owner has lately been behind, if that is more than usual. */
+  long lateness() {
+    return latenessOf(oldestAsked.epoch());
+  }
+
+  private long latenessOf(long firstEpoch) {
+    long epochs = agenda.newestEpoch() - longestPast - firstEpoch;
+    return epochs > TRIAL_EPOCHS ? epochs : 0;
   }
 
   /** The heap that the rendezvous takes for what has been fed. */
@@ -177,14 +215,18 @@ final class Flow {
   }
 
   /**
-   * Has the rendezvous forget what is old. It follows a join.
+   * Has the rendezvous forget what is old, unless an owner has yet to come to it. It follows a
+   * join.
    *
    * @param lateEpochs it keeps nothing for owners that are later than this
    */
   void trim(long lateEpochs, long mostBytes) {
     if (current != null) {
-      long kept = Math.min(keptEpochs, longestPast + 2 * SPARE_EPOCHS + lateEpochs);
-      current.trim(agenda.newestEpoch() - kept, mostBytes);
+      long newest = agenda.newestEpoch();
+      long wanted = Math.min(newest - keptEpochs, oldestAsked.epoch() - SPARE_EPOCHS);
+      long keepFrom = Math.max(wanted, newest - longestPast - 2 * SPARE_EPOCHS - lateEpochs);
+      current.trim(keepFrom, mostBytes);
+      keptFrom = Math.max(keepFrom, current.firstEpoch());
       isCramped = current.isCramped();
     }
   }
@@ -194,16 +236,15 @@ final class Flow {
    *
    * @param isQueued whether a backlog is queued at the router
    */
-  void tend(boolean isQueued) {
+  void tend(boolean isQueued, long nowMs) {
     long newest = agenda.newestEpoch();
     boolean hasLeapt = newest - Math.max(tendedAt, trial.start) > TRIAL_EPOCHS / 2;
-    boolean mayWait = judgeAt - trial.start < Math.min(keptEpochs, LATE_EPOCHS);
-    if ((isQueued || hasServedLate || hasLeapt) && mayWait) {
+    boolean isAskedLate = latenessOf(oldestAsked.endRound(nowMs)) > 0;
+    if ((isQueued || isAskedLate || hasLeapt) && trial.start >= keptFrom) {
       // Obligations of these epochs are yet to come, and the keys serve them while they are kept.
       judgeAt = Math.max(judgeAt, newest + TRIAL_EPOCHS);
     }
     tendedAt = newest;
-    hasServedLate = false;
     join();
     if (sample != null && sample.isReady(newest)) {
       takeSample(sample, newest);
@@ -245,13 +286,13 @@ final class Flow {
   }
 
   /** What all members would feed together, by estimate. */
-  private double rowsAnEpoch() {
-    return (Double.isNaN(feedRate) ? 1 : Math.max(1, feedRate)) * members.cardinality();
+  private double rowsAnEpoch(double rate) {
+    return (Double.isNaN(rate) ? 1 : Math.max(1, rate)) * members.cardinality();
   }
 
   private boolean isWorthFeeding(Search search) {
     boolean isGuess = Double.isNaN(feedRate);
-    double rate = rowsAnEpoch();
+    double rate = rowsAnEpoch(feedRate);
     wasted = Math.max(0, wasted - rate * (double) Math.max(0, present - wastedAt));
     wastedAt = present;
     long age = Math.max(0, present - search.firstEpoch());
@@ -300,6 +341,7 @@ final class Flow {
   private void beginTrial(Rendezvous rendezvous, long epoch) {
     trial = new Trial(epoch, rendezvous.rowsFed(), rendezvous.epochsFed());
     judgeAt = epoch + TRIAL_EPOCHS;
+    keptFrom = Math.min(keptFrom, epoch);
     saved = 0;
   }
 

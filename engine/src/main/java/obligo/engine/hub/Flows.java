@@ -17,11 +17,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Sorts a router's rows into {@link Flow}s, and divides its room for fed rows among those. */
 final class Flows {
-  /** No rule has more epochs kept for late owners. */
+  /** No rule has more epochs kept for owners that may become late. */
   private static final int MOST_LATE_EPOCHS = 3 * RecentPast.STORED_AGE_EPOCHS;
 
   /** When room is short, so small a part of those epochs is given up at a time. */
   private static final int PART_TO_FORGET = 8;
+
+  /**
+   * Passes are planned to take this part of their room, since one that outgrows it keeps nothing.
+   */
+  private static final double FULLNESS = 0.8;
 
   /** Rows of a batch that no rendezvous serves yet, and that are routed together. */
   private record Route(Flow flow, Members place, boolean readsFields) {}
@@ -95,14 +100,22 @@ final class Flows {
    * kept only for late owners goes first, the oldest of all flows alike, since it can be fed again.
    * The keys that a state has set now would be missed by every obligation.
    *
+   * @param lentBytes what it may take beyond its own room while some owner is late
    * @param isQueued whether a backlog is queued at the router
    */
-  void tend(long mostBytes, boolean isQueued, long nowMs) {
-    byFeed.values().forEach(flow -> flow.tend(isQueued));
+  void tend(long ownBytes, long lentBytes, boolean isQueued, long nowMs) {
+    boolean isHeldUp = isQueued || isAnyWaiting();
+    byFeed.values().forEach(flow -> flow.tend(isHeldUp, nowMs));
+    long lateness = sizes(Flow::lateness).getMax();
+    long mostBytes = ownBytes + (lateness > 0 ? lentBytes : 0);
     long ofAPass = mostOfEach(flow -> flow.past().bytes(), mostBytes / 2);
     byFeed.values().forEach(flow -> flow.past().trim(ofAPass, nowMs));
+    double bytesAnEpoch = byFeed.values().stream().mapToDouble(Flow::bytesAnEpoch).sum();
+    long epochsThatFit =
+        (long) (FULLNESS * (double) (ownBytes + lentBytes) / 2 / Math.max(1, bytesAnEpoch));
+    byFeed.values().forEach(flow -> flow.setEpochsThatFit(epochsThatFit));
     long room = mostBytes - sizes(flow -> flow.past().bytes()).getSum();
-    long lateEpochs = MOST_LATE_EPOCHS;
+    long lateEpochs = Math.max(MOST_LATE_EPOCHS, lateness);
     trim(lateEpochs, Long.MAX_VALUE);
     while (lateEpochs > 0 && sizes(Flow::bytes).getSum() > room) {
       lateEpochs -= Math.ceilDiv(lateEpochs, PART_TO_FORGET);

@@ -49,6 +49,7 @@ final class Rendezvous implements Legs.Leg {
   private record FedGroup(Group group, int number) {}
 
   private static final int SWEEP_EPOCHS = 32;
+  private static final int TELLING_EPOCHS = 4;
 
   private final Store store;
   private final Agenda agenda;
@@ -83,6 +84,13 @@ final class Rendezvous implements Legs.Leg {
         feed.queries().getFirst() instanceof Query.Events
             ? new FedEvents(agenda)
             : new FedStates(agenda);
+  }
+
+  /** The heap that a row of a feed takes while it is kept. */
+  static int bytesARow(Feed feed) {
+    return feed.queries().getFirst() instanceof Query.Events
+        ? FedKeys.ENTRY_BYTES
+        : FedStates.CHANGE_BYTES;
   }
 
   /** Has the members that feed nothing yet do so, from this epoch on. */
@@ -149,6 +157,13 @@ final class Rendezvous implements Legs.Leg {
   /** Those of them that told of each member's first epoch. */
   long rowsToBegin() {
     return rowsToBegin;
+  }
+
+  /** Rows for each node and epoch, or NaN while it has been fed too little to tell. */
+  double rate() {
+    return epochsFed < (long) TELLING_EPOCHS * Math.max(1, feeders.size())
+        ? Double.NaN
+        : (double) rowsFed / (double) epochsFed;
   }
 
   boolean isIdle() {
@@ -275,7 +290,8 @@ final class Rendezvous implements Legs.Leg {
       }
       agenda.charge(rows);
       agenda.chargeLooks(ownGroups.size());
-      agenda.countSearched(rows);
+      // More lanes would each need the past again.
+      agenda.countSearched(lastEpoch < Epochs.FOREVER ? 0 : rows);
     }
   }
 }

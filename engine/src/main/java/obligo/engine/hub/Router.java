@@ -25,9 +25,6 @@ public final class Router implements Answerer {
   /** A batch whose windows all began so long ago is of a backlog, or of a state store. */
   private static final int OLD_EPOCHS = 64;
 
-  /** How soon it notices that the members have fallen silent for which searches wait. */
-  private static final int LOOK_AGAIN_MS = 250;
-
   /** A round routes the backlog in passing, for so small a part of a step's work. */
   private static final int PARTS_OF_A_STEP = 8;
 
@@ -123,7 +120,7 @@ public final class Router implements Answerer {
     long dueMs =
         share.isOwed() && !agenda.isAnswering() ? Long.MAX_VALUE : stepRound(nowMs, budget);
     if (!isBehind) {
-      return flows.isAnyWaiting() ? Math.min(dueMs, nowMs + LOOK_AGAIN_MS) : dueMs;
+      return flows.isAnyWaiting() ? Math.min(dueMs, nowMs + PastFeeds.LOOK_AGAIN_MS) : dueMs;
     }
     // A step serves either the round or the backlog, so the next one's time tells whose it was.
     boolean isTheBacklogs = dueMs > nowMs && workDone() == before;
@@ -193,7 +190,8 @@ public final class Router implements Answerer {
     limits = room.get();
     agenda.setMostMatches(limits.matches());
     boolean isQueued = backlog.bytes() > RoutedBatch.ROW_BYTES * share.work() / PARTS_OF_A_STEP;
-    flows.tend(limits.fedBytes(), isQueued, stepMs);
+    long free = limits.batchBytes() - agenda.batchBytes() - arrivals.bytes() - backlog.bytes();
+    flows.tend(limits.fedBytes(), Math.clamp(free, 0, limits.lentBytes()), isQueued, stepMs);
   }
 
   /** The nodes are asked only after the round's last arrival, so that each gets one packet. */
@@ -215,6 +213,7 @@ public final class Router implements Answerer {
     while (workDone() <= enough && !backlog.isEmpty()) {
       backlog.routeNext(this::route);
     }
+    flows.serveWaiting(stepMs);
     flows.join();
     isBehind = !backlog.isEmpty();
   }

@@ -21,6 +21,11 @@ record Search(RoutedBatch batch, IntList rows, Members place, boolean readsField
     return rows.intStream().mapToLong(batch.rows()::to).max().orElseThrow();
   }
 
+  boolean hasARowWithin(long from, long to) {
+    return rows.intStream()
+        .anyMatch(row -> batch.rows().from(row) >= from && batch.rows().to(row) <= to);
+  }
+
   /** How many rows the members would be asked. */
   long copies() {
     return (long) rows.size() * place.nodes.length;

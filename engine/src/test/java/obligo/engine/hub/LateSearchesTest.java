@@ -77,8 +77,43 @@ class LateSearchesTest {
     assertThat(cluster.rowsAnswered - rowsAnswered).isLessThan(3 * 240 * MEMBERS);
   }
 
+  /** Two owners are 200 epochs apart, and each asks about 20 epochs at a time. */
   @Test
-  void norDoesItWaitForAMemberThatIsAway() {
+  void ownersThatCatchUpHaveEachEpochFedAboutOnce() {
+    limits = new HubLimits(50_000, limits.batchBytes(), 1_500_000);
+    run(EPOCHS - 10, EVENTS);
+    asked.clear();
+    long rowsAnswered = cluster.rowsAnswered;
+
+    for (int first = 0; first < 440; first += 20) {
+      askLate(EVENTS, Math.min(first + 200, 440), 20);
+      askLate(EVENTS, first, 20);
+      settle();
+    }
+
+    assertThat(asked).allMatch(CheckedBatch::hasEnded);
+    assertThat(cluster.rowsAnswered - rowsAnswered).isLessThan(5 * 460 * MEMBERS / 4);
+  }
+
+  /** It asks about one epoch in every five, so it ends up far later than keys are usually kept. */
+  @Test
+  void keysAreKeptUntilALateOwnerHasComeToThem() {
+    limits = new HubLimits(100_000, limits.batchBytes(), 1_500_000);
+    run(10, EVENTS);
+    long rowsAsked = cluster.rowsAsked;
+
+    for (int epoch = 0; present + 5 < EPOCHS; epoch++) {
+      run(5, EVENTS);
+      askLate(EVENTS, epoch, 1);
+    }
+    settle();
+
+    assertThat(asked.getLast().hasEnded()).isTrue();
+    assertThat(cluster.rowsAsked).isEqualTo(rowsAsked);
+  }
+
+  @Test
+  void aLateSearchDoesNotWaitForAMemberThatIsAway() {
     limits = new HubLimits(50_000, limits.batchBytes());
     run(300, EVENTS);
     cluster.nodes.getFirst().hasCredit = false;
