@@ -166,7 +166,9 @@ final class Paths {
       long absentBefore = overdueBefore - (room.needsReview() ? 0 : limits.absentEpochs());
       // Silence says nothing of a peer while its answers may be waiting here, unread.
       absentBefore = unreadAtMs > nowMs - limits.graceMs() ? -1 : absentBefore;
-      Predicate<InstanceHolder> mayStay = room.isHalfFull() ? _ -> false : this::awaitsASlowPeer;
+      // A straggler that asks again has its whole group search the past once more.
+      Predicate<InstanceHolder> mayStay =
+          holder -> !room.isHalfFull() && (!searches.isEmpty() || awaitsASlowPeer(holder));
       live.park(nowMs - jobs.patienceMs(), absentBefore, this::awaitsASlowPeer, nowMs);
       live.handOnStragglers(nowMs - limits.handBackAfterMs(), limits.handBackBelow(), mayStay);
       jobs.review(absentBefore, parked, mayStay);

@@ -94,7 +94,14 @@ final class SendWindow implements Peers {
   boolean isWithASlowRouter(Awaited awaited) {
     Router router =
         awaited.batch().through() < awaited.to() ? routers.get(awaited.participant()) : null;
-    return router != null && router.owesAReceipt() && !router.isAbsent();
+    if (router == null || !router.owesAReceipt()) {
+      return false;
+    }
+    // In a backlog a router may keep all of an owner's searches waiting for those of others.
+    boolean mayBeBusy =
+        isClosed[Stream.NEW.ordinal()]
+            && router.heardAtMs > nowMs - (long) MOST_PATIENCE * limits.absentRouterMs();
+    return mayBeBusy || !router.isAbsent();
   }
 
   @Override
