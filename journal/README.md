@@ -78,6 +78,8 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [One index of the past](one-index-of-the-past.md)
 - [Naming busy keys](naming-busy-keys.md)
 - [A slow peer is not an absent one](a-slow-peer-is-not-absent.md)
+- [A window for searches](a-window-for-searches.md)
+- [A backlog behind slow settlers](a-backlog-behind-slow-settlers.md)
 - [A gate for ledgers](a-gate-for-ledgers.md)
 - [Attacks on stored instances, backlogs and the gate](attacks-on-stored-instances-and-backlogs.md)
 - [This core against the old one, on fresh workloads](one-core-against-the-old.md)

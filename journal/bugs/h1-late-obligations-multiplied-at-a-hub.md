@@ -65,4 +65,4 @@ The ledger that had little saved was 600 epochs ahead of its monitor, where inge
 The last column leaves out the first 40 s, in which the processes start.
 
 **Still open.** The rest is want of processor time. The 900 epochs before the restart took about 200 s of it. Starting 27 processes and working through those epochs and 790 more took about 280 s, of the 305 that four cores had.
-In the simulator a hub does 1.1 to 1.3 times the work of being asked everything once. A hub now [routes new batches first](../a-slow-peer-is-not-absent.md#the-causes), so they are at most 8 epochs late meanwhile, and not 56. `HubRecoveryTest.onBusyCoresNewEpochsAreOnTimeFiveSecondsAfterARestartOfEverything` allows 5, and may fail. The runs on real processes have not been repeated.
+In the simulator a hub does 1.1 to 1.3 times the work of being asked everything once. A hub now [routes new batches first](../a-slow-peer-is-not-absent.md#the-causes), so they are at most 8 epochs late meanwhile, and not 56. `HubRecoveryTest.onBusyCoresNewEpochsAreOnTimeFiveSecondsAfterARestartOfEverything` allows 5, and may fail. A successor now asks its routers again [through a window](../a-window-for-searches.md). The runs on real processes have not been repeated.
