@@ -47,6 +47,8 @@ The pauses between walks, the turns and the three changes to parking and storing
 
 To let the oldest rule go first gains nothing while the room is the limit: each rule takes what comes free, and they stay apart. To wait only for a rule that had moved within a second gained 13%, since rules are released in bursts. It is 8 s now.
 
+To let a rule go along with another, whatever room it had, made a monitor spin. In a tiny heap, two rules overflowed the room together, were evicted, and came back in the same millisecond. One crossed seed in about 3,000 showed it, and `CrossedTest` keeps that. For 2 s after an eviction, each rule now needs room of its own.
+
 ## What is left
 
 - Once a rule's room is full of instances that await slow settlers, its instances for the prompt ones wait too.

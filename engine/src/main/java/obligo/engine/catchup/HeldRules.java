@@ -195,7 +195,10 @@ final class HeldRules {
     for (Rule rule : together) {
       // Each gives the same part of its own, so that an event's instances mostly stay together.
       long share = Math.ceilDiv((long) queueOf(rule).runs.getFirst().size() * most, waiting);
-      release(rule, released, released.instances.size() + share);
+      // What has just overflowed the room together would do so again.
+      if (!room.hasJustEvicted() || room.hasPlentyFor(rule)) {
+        release(rule, released, released.instances.size() + share);
+      }
     }
     return released;
   }

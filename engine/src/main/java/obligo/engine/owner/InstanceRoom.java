@@ -115,6 +115,10 @@ public final class InstanceRoom {
         && bytes - countedBytes < free / 2;
   }
 
+  public boolean hasJustEvicted() {
+    return hasJustEvicted;
+  }
+
   /** By the last count. */
   public boolean isHalfFull() {
     return countedBytes > limit / 2;

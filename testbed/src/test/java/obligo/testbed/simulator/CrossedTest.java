@@ -41,6 +41,11 @@ class CrossedTest {
     assertThat(Simulation.run(scenario, new Patience(60_000, 0)).violations()).isEmpty();
   }
 
+  @Test
+  void rulesThatLeaveTheJournalTogetherAreNotEvictedForEver() {
+    assertThat(run(7740048).violations()).isEmpty();
+  }
+
   private static Run.Result run(long seed) {
     return Simulation.run(seed, Mode.CROSSED);
   }
