@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
  * Which batches a router has room for. Those with long windows may take half of it.
  *
  * <p>The room may be held by batches that wait for epochs which never come, while others ask only
- * about the past. So a router that stays full takes a few <b>guests</b> beyond its room, answers
- * what it can, and hands them back when the next ones come. No other batch is ever handed back once
- * it has been taken, so only a guest's work is done twice.
+ * about the past. So a router that stays full takes a few <b>guests</b> in a small part of it,
+ * answers what it can, and hands them back when the next ones come. No other batch is ever handed
+ * back once it has been taken, so only a guest's work is done twice.
  */
 final class Admission {
   /** One stay in two is this long, one in four twice that, and so on. So any is long enough. */
@@ -61,7 +61,7 @@ final class Admission {
       endStay(queuedBytes, room);
       stays++;
       stayBeganMs = nowMs;
-      guestBytesLeft = Math.clamp(room / PART_FOR_GUESTS, 1, MOST_GUEST_BYTES);
+      guestBytesLeft = roomForGuests(room);
     }
     if (guestBytesLeft <= 0) {
       return false;
@@ -80,7 +80,11 @@ final class Admission {
   }
 
   private static long roomFor(Obligations batch, long room) {
-    return Agenda.Era.of(batch).lastsLong() ? room / 2 : room;
+    return Agenda.Era.of(batch).lastsLong() ? room / 2 : room - roomForGuests(room);
+  }
+
+  private static long roomForGuests(long room) {
+    return Math.clamp(room / PART_FOR_GUESTS, 1, MOST_GUEST_BYTES);
   }
 
   private boolean isStayOver(long nowMs) {
