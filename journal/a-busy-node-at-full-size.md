@@ -39,6 +39,26 @@ The two parts of the first row were not measured apart. By the real profile, the
 
 **The price.** Writing segments takes as much of a core as before, on another thread, and a segment may be written that is then dropped. A settler whose long windows are few searches each segment for them. A single feed of all keys must now sort them. A busy hub wakes up to five more threads.
 
+## The second run
+
+With the first row and the hubs' workers, the slowest 1% took 34 s, and the last verdict 64 s where it had been 109. The hosts took three times as many cores, and the busiest nodes were about 9 s late from their cold start on.
+**The warehouse wrote filters all the same.** We had counted every key of a batch as long if one was, and a late owner's batch nearly always has a row with no deadline. Its segments also held only six epochs, so a late key was sought in six or more, each time with checked reads that waited for memory one by one.
+
+These are that warehouse's events in a settler alone, which is asked 14,500 keys an epoch about 330 epochs ago. Thirty of them have no deadline, and the others windows of up to 60 epochs. Each row adds to the one before.
+
+| | µs a late key | µs an event, to follow the journal |
+| --- | --- | --- |
+| as in that run | 1.37 | 2.49 |
+| only keys whose own windows are long count for filters | 2.00 | 1.07 |
+| segments of up to 2^20 rows, and not 2^18 | 0.86 | 1.05 |
+| the lines of a bunch of keys are fetched together, before any is checked | 0.61 | 1.04 |
+
+If a quarter of the keys are hot ones, a late key costs 1.38 µs where it had cost 1.23, since a search collects all of a key's epochs in its segment.
+A segment is now written ahead as soon as the index is three quarters full, or the first would hold up a step for half a second.
+
+**Why it goes to the disk at all.** The index has a tenth of the heap's limit of 8 GiB, whatever the machine has free. It could borrow the room that states leave unused, and would then hold all that these nodes need.
+We did not try that: the collector takes 0.2 of a core to mark what is there now, which is as much as the writing.
+
 ## What gave nothing
 
 - **The compiler's usual inlining, and the parallel collector:** 6.4 to 7.0 µs in all four combinations.

@@ -39,6 +39,11 @@ public interface Scratch {
   interface Words {
     long get(long index);
 
+    /** Brings a word near, so that many can be waited for at once. The result means nothing. */
+    default long prefetch(long index) {
+      return get(index);
+    }
+
     void set(long index, long word);
 
     /** Gives its room back. */

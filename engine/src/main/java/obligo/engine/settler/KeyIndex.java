@@ -24,8 +24,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Ages are counted in reads of new epochs, of which an empty stretch takes one.
  */
 final class KeyIndex {
-  /** A segment has room for no more rows, unless one epoch needs it. */
-  static final int MOST_ROWS = 1 << 18;
+  /**
+   * A segment has room for no more rows, unless one epoch needs it. A key is sought in each segment
+   * of its window, so even a very busy node's should hold many epochs.
+   */
+  static final int MOST_ROWS = 1 << 20;
 
   /** A segment is at most this part of the index, so that little goes at a time. */
   private static final int PARTS = 8;
@@ -167,13 +170,14 @@ final class KeyIndex {
     return entry.segment;
   }
 
-  /** Notes that so many keys which are sought in a segment will be sought up to an epoch too. */
-  void noteWindow(Segment segment, int keys, long last) {
+  /** Notes that a batch is about to search a segment, and will go on up to an epoch. */
+  void noteSearch(Segment segment, OpenBatch batch, long last) {
     long epochs = segment.to() - segment.from() + 1;
     boolean isLong = segment.size() > 0 && (last - segment.to()) / epochs > 2 * FEW_SEGMENTS;
     Entry entry = isLong ? entryOf(segment.from()) : null;
     if (entry != null) {
-      entry.longSearches += keys;
+      // One row with no deadline does not make the others long.
+      entry.longSearches += batch.rowsOpenAfter(segment.to() + 2 * FEW_SEGMENTS * epochs).count();
       if (entry.longSearches * ROWS_A_LONG_SEARCH >= segment.size()) {
         filtersUntil = now + FILTERED_EPOCHS;
       }
@@ -264,12 +268,11 @@ final class KeyIndex {
       reviewAt = now + REVIEW_EPOCHS;
       dropFromDisk(entry -> entry.segment.to() < firstEpoch || !isWanted(entry));
     }
-    int saved = onDisk.size();
     for (Entry next; bytes() > mostBytes && (next = nextToEvict()) != null; ) {
       evict(next);
     }
     // A busy node's segment takes longer to write than an epoch lasts, and no step should wait.
-    Entry next = onDisk.size() > saved ? nextToEvict() : null;
+    Entry next = bytes() > mostBytes - 2 * (mostBytes / PARTS) ? nextToEvict() : null;
     if (next != null && !next.equals(newest) && isWorthTheDisk(next)) {
       next.segment.prepareToMove(scratch);
     }

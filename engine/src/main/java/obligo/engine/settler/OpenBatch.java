@@ -229,7 +229,7 @@ abstract sealed class OpenBatch permits KeyedBatch, EventFeed, StateFeed {
     return OPEN_PART * rowsOpenAfter(epoch).count() < rows.size();
   }
 
-  private IntStream rowsOpenAfter(long epoch) {
+  final IntStream rowsOpenAfter(long epoch) {
     return IntStream.range(0, rows.size()).filter(row -> isOpenAfter(row, epoch));
   }
 

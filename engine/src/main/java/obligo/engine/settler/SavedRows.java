@@ -142,6 +142,15 @@ final class SavedRows {
     return intAt(rowsAt + (long) ROW_WORDS * row, column);
   }
 
+  long prefetchBucket(int number) {
+    return words.prefetch(bucketsAt + (number >> 1));
+  }
+
+  long prefetchRow(int row) {
+    long first = rowsAt + (long) ROW_WORDS * row;
+    return words.prefetch(first) + words.prefetch(first + ROW_WORDS - 1);
+  }
+
   int earlierOfIndex(int row) {
     return cell(row, EARLIER_OF_INDEX);
   }

@@ -57,11 +57,13 @@ final class Searcher {
    * high half and a group in its low half. They are good until the next call.
    */
   LongArrayList findIn(Segment segment, int end) {
+    segment.prefetchChains(highs, size);
     for (int i = 0; i < size; i++) {
       cursors[i] = segment.newest(highs[i]);
     }
     // Few chains have over two groups in a window. One that has ended reads row 0 in vain.
     for (int depth = 0; depth < 2; depth++) {
+      segment.prefetchRows(cursors, size);
       for (int i = 0; i < size; i++) {
         cursors[i] = segment.earlier(cursors[i] & ~((cursors[i] - firstRows[i]) >> 31));
       }

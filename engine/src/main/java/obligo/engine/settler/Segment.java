@@ -368,6 +368,24 @@ final class Segment {
     return newestIn(bucketOf(high));
   }
 
+  /** On the disk a read checks its whole line, which keeps the next from overlapping with it. */
+  void prefetchChains(long[] highs, int count) {
+    long sum = 0;
+    for (int i = 0; saved != null && i < count; i++) {
+      sum += saved.prefetchBucket(bucketOf(highs[i]));
+    }
+    Prefetch.keep(sum);
+  }
+
+  /** The same for rows, of which negative ones are passed over. */
+  void prefetchRows(int[] rows, int count) {
+    long sum = 0;
+    for (int i = 0; saved != null && i < count; i++) {
+      sum += saved.prefetchRow(Math.max(0, rows[i]));
+    }
+    Prefetch.keep(sum);
+  }
+
   boolean hasIndex(int index) {
     return indexes.get(index);
   }

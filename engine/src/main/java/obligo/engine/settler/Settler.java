@@ -472,7 +472,7 @@ public final class Settler implements Answerer {
           segment != null && workDone() < limit && batch.unsent() < limits.matches();
           segment = nextSegment(batch)) {
         if (batch instanceof KeyedBatch) {
-          index.noteWindow(segment, batch.rows.size(), Math.min(batch.lastEpoch(), live.through()));
+          index.noteSearch(segment, batch, Math.min(batch.lastEpoch(), live.through()));
         }
         workDone += batch.lookUp(segment, limits.matches());
       }

@@ -17,6 +17,7 @@ import obligo.model.Event;
 import obligo.model.Topology;
 import obligo.planner.Lookup;
 import obligo.planner.Plan;
+import obligo.planner.Values;
 import obligo.state.MemoryScratch;
 import obligo.state.Scratch;
 import org.jspecify.annotations.Nullable;
@@ -119,13 +120,19 @@ class PastOnDiskTest {
   }
 
   /** As an instance does that moves to the store. To file every key twice would cost far more. */
-  @Test
-  void oneKeyInALongWindowIsWorthNoFilters() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200})
+  void oneKeyInALongWindowIsWorthNoFilters(int shortOnes) {
     Plan plan = plan(OF_KEYS, "");
     settler.addPlan(plan);
     runUntil(EPOCHS);
+    Lookup lookup = plan.rule(1).lookups().getFirst();
+    var batch = new CheckedBatch(new int[] {0}, List.of(journal), false);
+    for (long id = 1; id <= shortOnes + 1; id++) {
+      batch.add(lookup.query(), lookup.need(), -id, Values.NONE, 0, id == 1 ? EPOCHS - 1 : 5);
+    }
 
-    ask(plan.rule(1).lookups().getFirst(), 1, 0, EPOCHS - 1);
+    ask(batch);
 
     assertThat(disk.bytes()).isPositive();
     assertThat(savedInAStep).isZero();
@@ -140,7 +147,7 @@ class PastOnDiskTest {
 
     assertThat(journal.reads()).isEqualTo(700);
     assertThat(epochsOfSaving).hasSizeGreaterThan(20);
-    assertThat(epochsOfSaving.stream().skip(1)).allMatch(epochs -> epochs > 0);
+    assertThat(epochsOfSaving).allMatch(epochs -> epochs > 0);
   }
 
   @Test
@@ -216,6 +223,10 @@ class PastOnDiskTest {
       batch.add(
           lookup.query(), lookup.need(), id, lookup.arguments(event(HOLD, id), 0, to, 0), from, to);
     }
+    ask(batch);
+  }
+
+  private void ask(CheckedBatch batch) {
     settler.accept(batch.obligations, -1, new TestCluster.TestReply(batch::answered));
     runUntil(journal.next());
     assertThat(batch.hasEnded()).isTrue();

@@ -217,6 +217,11 @@ public final class FileScratch implements Scratch, AutoCloseable {
     }
 
     @Override
+    public long prefetch(long index) {
+      return lines.get(JAVA_LONG, index / WORDS_A_LINE * LINE_BYTES);
+    }
+
+    @Override
     public void set(long index, long word) {
       int place = load(index);
       words[place] = word;
