@@ -194,6 +194,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Where the time goes](where-the-time-goes.md)
 - [Four thousand nodes](four-thousand-nodes.md)
 - [A hub whose members lag](many-laggards.md)
+- [A router that is behind](a-router-that-is-behind.md)
 - [Attacking totals, the gate and a hub's laggards](attacking-totals-the-gate-and-laggards.md)
 - [Relaying between hubs](relaying-between-hubs.md)
 - [Lanes of a hub](lanes-of-a-hub.md)

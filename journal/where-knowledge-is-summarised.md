@@ -26,8 +26,11 @@ No further way to a false verdict was found.
 | `Legs` | Epochs outside a leg | All forms. The feed's leg covers them, and a join comes before any coverage is published. |
 | `Findings` | Which node matched | Needs up to `COUNTS`. `AskedRows` raises the need for stored rows, which have a cursor for each node. |
 | `MergedBatch` | Equal obligations | Only with the same question, key, arguments and window. |
-| `Rendezvous`, `FedKeys`, `FedEvents` | Old keys, and all fields | A row that begins before what is kept is forwarded. A row with tests is asked at the member. |
+| `Rendezvous`, `FedKeys`, `FedEvents` | Old keys, and all fields | A row that begins before what is kept is forwarded, or waits for a pass. Its batch is told nothing meanwhile. A pass takes no row that ends after it. A row with tests is asked at the member. |
 | `FedStates` | Keys that are off, and busy keys | Each feed begins with a reset. A busy key is asked at its node, from an epoch in which it was off. |
+| `Agenda`, `Group` | Visits to batches for which no due epoch was passed | All forms: a mistake would delay. A gap is published once, so it counts as passing all epochs from its first on. |
+| `Closes` | Which route told of a close | All forms, since a close holds for every asker. Dropped epochs do not, and stay with their route. |
+| `OutgoingBatch` | A router's answers, once it has handed the batch back | All forms: they stay true, and are forgotten before the next asking's first. |
 | `Flow` | Nothing | It chooses only the route. |
 
 ## `settler`
