@@ -63,7 +63,15 @@ class OverloadGateTest {
     }
 
     assertThat(cluster.nextEpoch(A) - cluster.verdicts() / 50).as("its lag").isGreaterThan(300);
-    assertThat(probes[0]).isLessThanOrEqualTo(32);
+
+    // A hub that is merely slow is not probed at all, but one with a silent member is.
+    int[] allButOne = IntStream.range(1, 39).toArray();
+    for (int epoch = 0; epoch < 1_600; epoch++) {
+      cluster.seal(A, requests(cluster, epoch < 900 ? 50 : 0));
+      cluster.idle(1, allButOne);
+    }
+
+    assertThat(probes[0]).isBetween(1L, 32L);
   }
 
   @Test
