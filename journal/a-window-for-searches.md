@@ -50,7 +50,8 @@ A healthy run of those 60 nodes at the usual prices is the same to the byte and 
 - **A starved router passed for absent.** With steps of 4 to 7 s it was silent for longer than the 4 s that we allowed, and each silence let the backlog through: 184 epochs in flight in `SendWindowTest`, as with no window. To go by how long receipts take gave 102, since the first comes late. It is now allowed three times its longest silence, up to 32 s, which gives under 50.
 - **A backlog in slices looked too thin to feed,** so routers forwarded it to every member. They now feed it in passes.
 - **The first window did not stop the collapse at full size.** Routers were forwarding, and the store began to take short rules at epoch 300.
-- **Nor did the second.** Our simulated hubs had room for all fed keys, and real ones have not. Owners are at different epochs, and each needs receipts from all routers. Routers served them in order of arrival, so they threw away what a pass had fed ahead before its owners came back, and members fed the same epochs again and again. With hubs of 48 MiB the run above shows it: the backlog stood still after the slowdown, and nodes did six times their work. A window needs routers that serve the lowest epoch first.
+- **Nor did the second.** Our simulated hubs had room for all fed keys, and real ones have not. Owners are at different epochs, and each needs receipts from all routers. Routers served them in order of arrival, so they threw away what a pass had fed ahead before its owners came back, and members fed the same epochs again and again. With hubs of 48 MiB the run above shows it: the backlog stood still after the slowdown, and nodes did six times their work. A window needs routers that serve the lowest epoch first. With those, that run ended 4 s after its load and not 36, with 6.8 million units at the nodes and not 37.
+- **Owners parked what a router only kept waiting** for such a pass: 5,709 instances at once in that run. While the window is closed they now do so only after 32 s of silence, which gave 652.
 
 ## What it did not replace
 
