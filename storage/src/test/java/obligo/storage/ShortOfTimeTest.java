@@ -16,7 +16,7 @@ import obligo.storage.raft.Peers;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A follower is so starved that its leader keeps stopping and resuming its packing. */
+/** The followers are so starved that their leader keeps stopping and resuming its packing. */
 class ShortOfTimeTest {
   private static final int EVENTS = 50_000;
 
@@ -26,6 +26,7 @@ class ShortOfTimeTest {
   @Test
   void everyReplicaGetsEveryEventThroughLostCallsRestartsAndChangesOfLeader() throws IOException {
     try (var cluster = Journals.cluster(root, 3)) {
+      cluster.slowdowns.put(1, 25);
       cluster.slowdowns.put(2, 25);
       cluster.startAll();
       // Packed, both copies take under 2 bytes an event.

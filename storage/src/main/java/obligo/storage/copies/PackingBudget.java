@@ -25,8 +25,8 @@ final class PackingBudget {
   private boolean isRepaying;
 
   /**
-   * @param followersSlowdown how many times slower than the leader its slowest follower is, and at
-   *     least 1. To unpack takes nearly as long as to pack
+   * @param followersSlowdown how many times slower than the leader the follower is, and at least 1.
+   *     To unpack takes nearly as long as to pack
    */
   PackingBudget(LongSupplier nanoTime, IntSupplier followersSlowdown) {
     this.nanoTime = nanoTime;

@@ -1,5 +1,7 @@
 package obligo.storage.copies;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
@@ -24,7 +26,11 @@ public final class SharedPacker {
   /** A packer that sends entries as they are while it has no time. */
   private final class Stream {
     private final Packer packer = new Packer(layout);
-    private final PackingBudget budget = new PackingBudget(nanoTime, followersSlowdown);
+    private final PackingBudget budget;
+
+    Stream(IntSupplier slowdown) {
+      budget = new PackingBudget(nanoTime, slowdown);
+    }
 
     void beginAfresh() {
       packer.beginAfresh();
@@ -42,27 +48,29 @@ public final class SharedPacker {
 
   private final @Nullable EventLayout layout;
   private final LongSupplier nanoTime;
-  private final IntSupplier followersSlowdown;
+  private final List<IntSupplier> slowdowns = new ArrayList<>();
   private final Stream shared;
   private final NavigableMap<Long, Kept> kept = new TreeMap<>();
   private long keptBytes;
   private long nextIndex = NONE;
   private long lastBeginning = NONE;
 
-  /** The last two are for each stream's {@link PackingBudget}. */
-  public SharedPacker(
-      @Nullable EventLayout layout, LongSupplier nanoTime, IntSupplier followersSlowdown) {
+  /** The clock is for each stream's {@link PackingBudget}. */
+  public SharedPacker(@Nullable EventLayout layout, LongSupplier nanoTime) {
     this.layout = layout;
     this.nanoTime = nanoTime;
-    this.followersSlowdown = followersSlowdown;
-    this.shared = new Stream();
+    this.shared = new Stream(this::leastSlowdown);
   }
 
   /** What one follower is sent. It is for one thread. */
   public final class Feed {
-    private final Stream own = new Stream();
+    private final Stream own;
     private long expected = NONE;
     private boolean isSharing;
+
+    private Feed(IntSupplier slowdown) {
+      own = new Stream(slowdown);
+    }
 
     /** The follower may have missed something. */
     public void beginAfresh() {
@@ -82,8 +90,18 @@ public final class SharedPacker {
     }
   }
 
-  public Feed newFeed() {
-    return new Feed();
+  /** Takes how many times slower than the leader its follower is, which is at least 1. */
+  public synchronized Feed newFeed(IntSupplier slowdown) {
+    slowdowns.add(slowdown);
+    return new Feed(slowdown);
+  }
+
+  /**
+   * A commit waits only for the quicker follower, which must not get more bytes for the other's
+   * sake. If the other cannot keep up, it falls out of step, and its own stream spares it.
+   */
+  private synchronized int leastSlowdown() {
+    return slowdowns.stream().mapToInt(IntSupplier::getAsInt).min().orElseThrow();
   }
 
   /** Null if the shared stream has nothing that this follower could read. */

@@ -55,9 +55,9 @@ final class FailureDetector {
     return slowdowns.values().stream().reduce(ownSlowdown(), Math::max);
   }
 
-  /** How many times slower than this process the slowest of the group is. */
-  int slowdownOfOthers() {
-    return Math.max(1, slowdown() / ownSlowdown());
+  /** How many times slower than this process that seat was when it was last heard. */
+  int slowdownOf(int seat) {
+    return Math.max(1, slowdowns.getOrDefault(seat, 1) / ownSlowdown());
   }
 
   int ownSlowdown() {

@@ -67,28 +67,21 @@ final class PackedEntries {
 
   private record Leading(Object leadership, SharedPacker packer) {}
 
-  private final IntSupplier followersSlowdown;
   private final Map<Integer, Reader> readers = new HashMap<>();
   private @Nullable EventLayout layout;
   private @Nullable Leading leading;
-
-  /** See {@link FailureDetector#slowdownOfOthers}. */
-  PackedEntries(IntSupplier followersSlowdown) {
-    this.followersSlowdown = followersSlowdown;
-  }
 
   synchronized void findEventsBy(EventLayout events) {
     layout = events;
   }
 
   /** Writers share their work if they are given the same leadership. */
-  synchronized Writer newWriter(Object leadership) {
+  synchronized Writer newWriter(Object leadership, IntSupplier followersSlowdown) {
     readers.clear();
     if (leading == null || !leading.leadership.equals(leadership)) {
-      leading =
-          new Leading(leadership, new SharedPacker(layout, System::nanoTime, followersSlowdown));
+      leading = new Leading(leadership, new SharedPacker(layout, System::nanoTime));
     }
-    return new Writer(leading.packer.newFeed());
+    return new Writer(leading.packer.newFeed(followersSlowdown));
   }
 
   synchronized Reader readerFrom(int seat) {

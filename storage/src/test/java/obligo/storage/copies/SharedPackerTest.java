@@ -13,14 +13,15 @@ import org.junit.jupiter.api.Test;
 
 class SharedPackerTest {
   private LongSupplier clock = () -> 0;
-  private final SharedPacker packer = new SharedPacker(null, () -> clock.getAsLong(), () -> 1);
+  private final SharedPacker packer = new SharedPacker(null, () -> clock.getAsLong());
   private final Follower first = new Follower();
   private final Follower second = new Follower();
   private int packings;
   private int sentPlain;
 
   private final class Follower {
-    final SharedPacker.Feed feed = packer.newFeed();
+    int slowdown = 1;
+    final SharedPacker.Feed feed = packer.newFeed(() -> slowdown);
     Unpacker unpacker = new Unpacker();
     long next;
 
@@ -107,6 +108,47 @@ class SharedPackerTest {
     lagRestartAndSkip();
 
     assertThat(sentPlain).isGreaterThan(1000);
+  }
+
+  @Test
+  void aStarvedFollowerCostsTheOtherNoBytesWhetherItKeepsUpOrIsGone() {
+    packForAFiftiethOfTheTime();
+    second.slowdown = 25;
+
+    takeInTurn(500);
+    first.take(500);
+
+    assertThat(sentPlain).isZero();
+  }
+
+  @Test
+  void itIsSparedOnceItHasFallenOutOfStep() {
+    packForAFiftiethOfTheTime();
+    second.slowdown = 25;
+    first.restartAt(1000);
+    first.take(1);
+
+    second.take(500);
+
+    assertThat(sentPlain).isGreaterThan(300);
+  }
+
+  @Test
+  void bothAreSparedIfBothAreStarved() {
+    packForAFiftiethOfTheTime();
+    first.slowdown = 25;
+    second.slowdown = 25;
+
+    takeInTurn(500);
+
+    assertThat(sentPlain).isGreaterThan(600);
+  }
+
+  /** An entry comes each 100 ms. The clock is read again only once it is packed, 2 ms later. */
+  private void packForAFiftiethOfTheTime() {
+    var lastRead = new AtomicLong(-1);
+    clock =
+        () -> packings * 100_000_000L + (lastRead.getAndSet(packings) == packings ? 2_000_000 : 0);
   }
 
   private void lagRestartAndSkip() {

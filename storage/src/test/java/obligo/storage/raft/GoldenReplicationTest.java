@@ -47,7 +47,8 @@ class GoldenReplicationTest {
 
     var append = new Append(5, last, 199, true, List.of(entry, entry));
     var _ =
-        peers.send(1, Peers.Call.APPEND, out -> append.write(out, peers.entries().newWriter(5)));
+        peers.send(
+            1, Peers.Call.APPEND, out -> append.write(out, peers.entries().newWriter(5, () -> 1)));
     assertThat(new Ballot(5, last, true).putTo(peers, 1)).isEqualTo(new Ballot.Vote(true, 9));
     new Ballot.Vote(true, 9).write(said);
     new Append.Refusal(AppendResult.NOT_LEADER, 6, 150, 140).write(said);

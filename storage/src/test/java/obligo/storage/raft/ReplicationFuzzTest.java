@@ -45,7 +45,7 @@ class ReplicationFuzzTest {
     fuzz(
         out ->
             new Append(5, LAST, 199, false, List.of(beginning, command))
-                .write(out, peers.entries().newWriter(5)),
+                .write(out, peers.entries().newWriter(5, () -> 1)),
         in -> Append.read(in, peers, new PackedEntries.Reader()).toRatis(peers, 1));
   }
 
