@@ -84,7 +84,9 @@ final class Slab implements InstanceHolder {
   final long startedMs;
   final Shapes shapes;
   final long[] path;
-  final KeptMatches kept = new KeptMatches();
+
+  /** Dropped with its last instance, since an empty slab may linger and the room ignores it. */
+  KeptMatches kept = new KeptMatches();
 
   /** No instance is parked until this epoch is overdue. */
   long firstWindowEnd;
@@ -678,6 +680,9 @@ final class Slab implements InstanceHolder {
         Objects.requireNonNull(batches[batch]).cancel();
         batches[batch] = null;
       }
+    }
+    if (open == 0) {
+      kept = new KeptMatches();
     }
   }
 }
