@@ -173,6 +173,8 @@ public final class HubMonitor implements Monitor {
     lanes.reports().forEach(report -> producer.noteAddressedAs(report.addressedAs()));
     long rows = lanes.reports().mapToLong(LaneMonitor.Report::rowsSearched).sum();
     laneCount.step(nowMs, router.rowsSearched() + rows, lanes.hasAny());
+    router.setSuperseded(laneCount.hasToldOtherThan(0));
+    lanes.follow(laneCount);
   }
 
   private GlobalOwner recover() {

@@ -60,6 +60,11 @@ final class LaneCount {
     this.peers = peers;
   }
 
+  /** Whether this hub's nodes have been told to divide keys among another number of lanes. */
+  boolean hasToldOtherThan(int lanes) {
+    return told != UNKNOWN && told != lanes;
+  }
+
   /** Notes that one of this hub's nodes has a new monitor. */
   void admit(int node) {
     ownNodes.set(node);

@@ -1,8 +1,10 @@
 package obligo.engine;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import obligo.language.Rulebook;
@@ -20,6 +22,7 @@ final class Lanes {
   private final Map<Integer, RouterMonitor> running = new TreeMap<>();
   private final List<LaneMonitor> threads = new ArrayList<>();
   private final Map<Integer, Notice.Lease> leases = new TreeMap<>();
+  private final Set<Integer> superseded = new HashSet<>();
   private Rulebook rulebook;
   private long fencingToken;
 
@@ -67,6 +70,17 @@ final class Lanes {
       leases.merge(participant, lease, (a, b) -> a.fencingToken() > b.fencingToken() ? a : b);
       running.values().forEach(router -> tell(router, lease));
     }
+  }
+
+  /** Tells each lane whether nodes have been told to ask it, if that has changed. */
+  void follow(LaneCount count) {
+    running.forEach(
+        (lane, router) -> {
+          boolean isSuperseded = count.hasToldOtherThan(context.layout().lanesWith(lane));
+          if (isSuperseded ? superseded.add(lane) : superseded.remove(lane)) {
+            post(router, () -> router.setSuperseded(isSuperseded));
+          }
+        });
   }
 
   boolean hasAny() {

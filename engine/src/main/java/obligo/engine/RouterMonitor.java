@@ -115,6 +115,10 @@ final class RouterMonitor extends LaneMonitor implements Peers {
     }
   }
 
+  void setSuperseded(boolean isSuperseded) {
+    router.setSuperseded(isSuperseded);
+  }
+
   void setCredit(int node, boolean hasCredit) {
     withoutCredit.set(node, !hasCredit);
   }

@@ -81,6 +81,7 @@ final class HeldMessage {
   }
 
   private void readSpelling(ByteReader in, BitSet wanted, KnownKeys known) {
+    known.prefetch(keys);
     for (int key = wanted.nextSetBit(0); key >= 0; key = wanted.nextSetBit(key + 1)) {
       long spelling = in.readLong();
       keys[2 * key] = (spelling & -1L << Integer.SIZE) | Integer.toUnsignedLong(fingerprint(key));

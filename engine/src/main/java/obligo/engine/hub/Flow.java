@@ -261,6 +261,8 @@ final class Flow {
       rendezvous.trim(newest, 0);
       if (rendezvous.isIdle()) {
         rendezvous.close();
+      } else {
+        rendezvous.windUp();
       }
     }
     retired.removeIf(Rendezvous::isIdle);
@@ -345,7 +347,8 @@ final class Flow {
     saved = 0;
   }
 
-  private void retire() {
+  /** Has the rendezvous end with the obligations that it has. */
+  void retire() {
     if (current != null) {
       retired.add(current);
     }

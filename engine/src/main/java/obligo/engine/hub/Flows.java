@@ -91,6 +91,11 @@ final class Flows {
     return false;
   }
 
+  /** Has all feeds end with the obligations that they have. */
+  void retire() {
+    byFeed.values().forEach(Flow::retire);
+  }
+
   void join() {
     byFeed.values().forEach(Flow::join);
   }

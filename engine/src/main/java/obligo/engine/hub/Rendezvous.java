@@ -66,6 +66,11 @@ final class Rendezvous implements Legs.Leg {
   private @Nullable RoutedBatch lastReader;
   private long first;
   private long latestStart;
+
+  /** The last epoch that any row reads which it has taken. */
+  private long lastRead = -1;
+
+  private boolean isWindingUp;
   private long sweepFrom = Long.MIN_VALUE;
   private long epochsFed;
   private long rowsFed;
@@ -170,6 +175,20 @@ final class Rendezvous implements Legs.Leg {
     return readers == 0;
   }
 
+  /**
+   * Ends the feeds of the members that have passed every window, lest all go on for as long as one
+   * is late. It is an error to offer it anything afterwards.
+   */
+  void windUp() {
+    isWindingUp = true;
+    for (Feeder feeder : feeders.values()) {
+      if (feeder.through >= lastRead && feeder.through < Epochs.FOREVER) {
+        feeder.inquiry.cancel();
+        feeder.tellGroups(Epochs.FOREVER);
+      }
+    }
+  }
+
   void close() {
     feeders.values().forEach(feeder -> feeder.inquiry.cancel());
   }
@@ -191,6 +210,7 @@ final class Rendezvous implements Legs.Leg {
       batch.legs().add(fed.group, from, batch.rows().to(row), this);
       readers++;
     }
+    lastRead = Math.max(lastRead, batch.rows().to(row));
     watches.add(batch, row, fed.number, readsFields);
     return true;
   }
@@ -281,17 +301,21 @@ final class Rendezvous implements Legs.Leg {
       }
       rowsFed += Math.max(1, rows);
       epochsFed -= reach;
-      through = covered;
       reach = Math.min(reached, lastEpoch);
       epochsFed += reach;
       agenda.noteEpoch(node, reach);
+      tellGroups(covered);
+      agenda.charge(rows);
+      // More lanes would only add to such feeds.
+      agenda.countSearched(lastEpoch < Epochs.FOREVER || isWindingUp ? 0 : rows);
+    }
+
+    private void tellGroups(long covered) {
+      through = covered;
       for (int i = 0; i < ownGroups.size(); i++) {
         ownGroups.get(i).advance(places.getInt(i), through, reach);
       }
-      agenda.charge(rows);
       agenda.chargeLooks(ownGroups.size());
-      // More lanes would each need the past again.
-      agenda.countSearched(lastEpoch < Epochs.FOREVER ? 0 : rows);
     }
   }
 }

@@ -22,6 +22,9 @@ public final class Router implements Answerer {
   /** A round routes for no longer, or owners would take a hub that is behind for absent. */
   private static final int LONGEST_ROUTING_MS = 1_000;
 
+  /** Owners that still ask a superseded router do so at least this often. */
+  private static final int UNASKED_MS = 600;
+
   /** A batch whose windows all began so long ago is of a backlog, or of a state store. */
   private static final int OLD_EPOCHS = 64;
 
@@ -51,6 +54,10 @@ public final class Router implements Answerer {
 
   private long routingSinceMs;
   private long stepMs;
+  private boolean isSuperseded;
+
+  /** When it last routed a row about a group. */
+  private long searchedAtMs;
 
   /** Whether the backlog is more than a round has routed in passing. */
   private boolean isBehind;
@@ -94,6 +101,14 @@ public final class Router implements Answerer {
   private boolean isOld(Obligations batch) {
     long oldBefore = agenda.newestEpoch() - OLD_EPOCHS;
     return IntStream.range(0, batch.size()).allMatch(row -> batch.from(row) < oldBefore);
+  }
+
+  /**
+   * Says whether owners have been told to ask other routers about groups. Its feeds then end once
+   * they have done so, since that is no sign that they are behind.
+   */
+  public void setSuperseded(boolean superseded) {
+    isSuperseded = superseded;
   }
 
   /** Whether a batch, such as that of a feed, serves a rule with several steps. */
@@ -189,6 +204,12 @@ public final class Router implements Answerer {
   private void tendFlows() {
     limits = room.get();
     agenda.setMostMatches(limits.matches());
+    if (isSuperseded
+        && stepMs >= searchedAtMs + UNASKED_MS
+        && arrivals.isEmpty()
+        && backlog.isEmpty()) {
+      flows.retire();
+    }
     boolean isQueued = backlog.bytes() > RoutedBatch.ROW_BYTES * share.work() / PARTS_OF_A_STEP;
     long free = limits.batchBytes() - agenda.batchBytes() - arrivals.bytes() - backlog.bytes();
     flows.tend(limits.fedBytes(), Math.clamp(free, 0, limits.lentBytes()), isQueued, stepMs);
@@ -224,6 +245,7 @@ public final class Router implements Answerer {
     agenda.add(batch);
     admission.noteRouted(reply, batch, stepMs);
     agenda.charge((long) Agenda.PARTS * rows.size());
+    searchedAtMs = isSuperseded && !rows.searchesAGroup() ? searchedAtMs : stepMs;
     flows.route(batch, stepMs);
   }
 }

@@ -158,6 +158,22 @@ class LateSearchesTest {
     assertThat(cluster.rowsAsked).isEqualTo(rowsAsked);
   }
 
+  @Test
+  void aSupersededRouterIsFedNoLongerThanItsWindowsLastThoughAMemberIsLate() {
+    run(50, EVENTS);
+    cluster.nodes.getFirst().hasCredit = false;
+    run(10, EVENTS);
+
+    router.setSuperseded(true);
+    run(15);
+
+    assertThat(cluster.openFeeds()).isEqualTo(1);
+    cluster.nodes.getFirst().hasCredit = true;
+    run(2);
+    assertThat(asked).allMatch(CheckedBatch::hasEnded);
+    assertThat(cluster.openFeeds()).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {EVENTS, STATES})
   void closesCostNothingToSearchesThatEndBeforeThem(int rule) {
