@@ -62,6 +62,9 @@ abstract sealed class GuessedWriters extends WriterPolicy permits NamedWriters, 
 
   @Override
   final void took(Post post, Batcher.Placed placed, long nowMs) {
+    if (state.hold.hasJustStoodStill()) {
+      doubtAnswers();
+    }
     state.doubts.saved(post.records());
     state.firstWatch.saw(post.records(), post.untilMs(), state.batcher.nextEpoch());
     long[] timesMs = credibleTimesMs(post);

@@ -24,6 +24,7 @@ final class Hold {
   private long lastMs;
   private long sealsHeldUntilMs;
   private long idsHeldUntilMs;
+  private long wakingUntilMs;
   private long stampMs;
   private String reason = "";
   private String refusal = "";
@@ -69,6 +70,7 @@ final class Hold {
     lastMs = nowMs;
     if (isStall(elapsedMs)) {
       holdAll(returnMs(elapsedMs), "its process stood still, or its clock leapt");
+      wakingUntilMs = Math.max(wakingUntilMs, nowMs + returnMs(elapsedMs));
     }
     stampMs += nowMs < idsHeldUntilMs || isOfATopic ? 0 : Math.clamp(elapsedMs, 0, stallMs);
   }
@@ -78,6 +80,7 @@ final class Hold {
     lastMs -= ms;
     sealsHeldUntilMs -= ms;
     idsHeldUntilMs -= ms;
+    wakingUntilMs -= ms;
     refusedMs -= ms;
   }
 
@@ -88,6 +91,11 @@ final class Hold {
   /** Whether writers that had to wait so long for the source may be late through its fault. */
   boolean isStall(long ms) {
     return ms > stallMs;
+  }
+
+  /** Whether a post at hand may have waited unread through a stall. */
+  boolean hasJustStoodStill() {
+    return lastMs < wakingUntilMs;
   }
 
   void refused(String why) {

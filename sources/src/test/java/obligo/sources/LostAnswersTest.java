@@ -53,6 +53,19 @@ class LostAnswersTest {
   }
 
   @Test
+  void soMayThoseOfAPostThatHadWaitedUnreadThroughAStall() {
+    node.nowMs += 1500;
+    node.runUntil(21_550);
+    node.post("a", sale(1, 20_100));
+    node.post("a", sale(1, 20_100));
+    node.runUntil(30_000);
+    node.post("a", sale(2, 30_000));
+    node.post("a", sale(2, 30_000));
+
+    assertThat(delays()).containsExactly(Delay.NONE, Delay.OF_A_TWIN);
+  }
+
+  @Test
   void soMayALateOne() {
     node.post("a", POST);
     node.runUntil(30_000);
