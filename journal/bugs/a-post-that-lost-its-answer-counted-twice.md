@@ -6,7 +6,7 @@ Found by a model that read the manual for [unsafe defaults](../unsafe-defaults.m
 
 **Cause.** Nothing tells a repeat from a twin, and both were taken for certain.
 
-**Fix.** Both are still saved, and the second is marked as a possible repeat if the node has seen a fault that can lose an answer: a failover, an answer that took over a second, a silent process, or status 503 anywhere. That holds in the epochs that were open at the fault and have events with no id or key (`LostAnswers`). An event is marked there if an earlier post has one with the same time and fields, or if it is late.
+**Fix.** Both are still saved, and the second is marked as a possible repeat if the node has seen a fault that can lose an answer: a failover, a stall, an answer that took over a second, a silent process, or status 503 anywhere. That holds in the epochs that were open at the fault and have events with no id or key (`LostAnswers`). An event is marked there if an earlier post has one with the same time and fields, or if it is late.
 
 The mark is that of a repeat by arrival, which may have happened an epoch earlier. So monitors needed no new kind of doubt, and no format changes. A count, a sum or an order that rests on the copy is `undecided`, and so is the copy's own instance.
 
@@ -21,6 +21,22 @@ The mark is that of a repeat by arrival, which may have happened an epoch earlie
 
 **Tests.** `LostAnswersTest` for the marks, and `TwinPostsTest` for the verdicts.
 
-**Cost.** True twins in the epochs of such a fault give `undecided` too. So does a rule that asks what came before or after its trigger, for the triggers that precede a copy in its epoch. Those triggers leave the live path, and the node's peers pay what [any late event](../moving-late-matches.md#how-it-was-checked) costs them. None of that was measured.
+**Cost.** True twins in the epochs of such a fault give `undecided` too. The triggers that precede a copy in its epoch leave the live path, and the node's peers pay what [any late event](../moving-late-matches.md#how-it-was-checked) costs them. None of that was measured.
 
 **What no design can mend.** An answer that is lost on its way, with no fault that the cluster sees, leaves the bytes of two healthy twins. So does a copy that comes after its epoch and the wait for `retry` have ended. Only an `id` or a key helps there.
+
+## What an attack on the fix found
+
+Another model attacked it with real processes.
+
+**A stall with no failover still counted a post twice.** All three replicas were paused for 1.5 s, as with a frozen machine. The writer gave up and sent again, and the leader woke to both copies in its sockets. `count(...) <= 1` was `broken` after 4 pauses of 4.
+Neither answer seemed slow, since a post arrives only when it is read. And a doubt covered only the epochs that were open at the fault, which the first copy had not reached. Now each post that is taken while the source is waking from a stall casts that doubt. The test is `LostAnswersTest.soMayThoseOfAPostThatHadWaitedUnreadThroughAStall`.
+
+**Triggers that preceded a copy were `undecided`, as if they had come late,** whatever their keys, if their rule tests `before` or `after`. The manual's rule against double refunds does. `LateTriggers` gave them up because a late event's place in its epoch is unknown, but these have their places. It now passes them over, and `LateMatches` doubts those that the copy can match. `TwinPostsTest` has the cases.
+
+## Still open: the original alone would decide (twin-at-an-edge)
+
+A copy is said to have happened up to an epoch earlier. So it doubts every instance that it matches and whose window begins in its epoch, or that tests order there, even where its original proves the verdict. A payment that is sent again in the epoch of its sale makes `eventually[0,5s] paid(...)` `undecided`, which was `met` before the mark.
+Monitors cannot tell a copy from an event that arrived in an outage, which has no original beside it. The cure is a kind of mark of its own, which changes the journal and what monitors pass on.
+
+**Test.** `TwinPostsTest.theOriginalAloneMeetsAWindowThatBeginsInItsEpoch`.

@@ -62,6 +62,9 @@ public final class LateTriggers {
         entry < instances.size() && instances.index(entry) < epoch.lateEvents();
         entry++) {
       int index = instances.index(entry);
+      if (epoch.marks().onlyPrecedesATwin(index)) {
+        continue;
+      }
       Event trigger = epoch.events().get(index);
       Rulebook.Version version = pending.rulebook().inForceAt(instances.epoch());
       Batch.Delay delay = epoch.marks().delays().get(index);
@@ -91,7 +94,7 @@ public final class LateTriggers {
           case TRUE -> pending.decide(instances, entry, slot, Verdict.MET, late);
           case FALSE -> pending.decide(instances, entry, slot, Verdict.BROKEN, broken);
           case UNKNOWN -> {
-            if ((delayOf(epoch, index) == 0 && !epoch.marks().onlyPrecedesATwin(index))
+            if (delayOf(epoch, index) == 0
                 || earliest < 0
                 || ownEpochs.mayNeedItsPlace(rule, trigger, earliest, delay.mayRepeat())) {
               pending.decide(instances, entry, slot, Verdict.UNDECIDED, late);

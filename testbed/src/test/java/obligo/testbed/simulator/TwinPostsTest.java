@@ -10,9 +10,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Batch.Delay;
 import obligo.model.Event;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -37,8 +39,24 @@ class TwinPostsTest {
           capture at b expect count[-9,9](P at here) <= 1 ; MET UNDECIDED UNDECIDED
           capture(id == 1) at b expect not once[0,9] capture(id == x.id, before x) at here; UNDECIDED UNDECIDED
           capture(id == 1) at b expect always[0,9] not capture(id == x.id, after x) at all; UNDECIDED UNDECIDED
+          capture at b expect count[-9,0](capture(id == x.id, not after x) at here) <= 1; MET UNDECIDED UNDECIDED
+          capture(id == 2) at b expect not once[0,9] capture(id == x.id, before x) at all; MET
+          capture(id == 1) at b expect not once[0,9] capture(id == 2, before x) at here; BROKEN UNDECIDED
+          capture(id == 1) at b expect count[0,9](capture(id == x.id, not before x) at here) <= 1; UNDECIDED UNDECIDED
+          capture(id == 1) at b expect eventually[0,9] capture(id == x.id, after x) at here; UNDECIDED UNDECIDED
+          auth at a expect always[0,29] not P at b ; MET
           """)
   void noVerdictRestsOnTheTwinAndTheOthersAreGiven(String rule, String verdicts) {
+    assertVerdicts(rule, verdicts);
+  }
+
+  @Test
+  @KnownBug(value = "twin-at-an-edge", fails = "UNDECIDED")
+  void theOriginalAloneMeetsAWindowThatBeginsInItsEpoch() {
+    assertVerdicts("auth at a expect eventually[30,50] P at b", "MET");
+  }
+
+  private static void assertVerdicts(String rule, String verdicts) {
     String text = rule.replace("P", "capture(id == x.id)");
     for (long storedAtAge : List.of(3L, 10_000L)) {
       var nodes =
