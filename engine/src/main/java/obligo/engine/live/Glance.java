@@ -4,6 +4,7 @@ import java.util.Objects;
 import obligo.engine.shapes.Outlook;
 import obligo.model.Epochs;
 import obligo.model.LowestBit;
+import obligo.protocol.Coverage;
 
 /** What an instance's outlook says of it, given how far its batches have been answered. */
 enum Glance {
@@ -13,6 +14,8 @@ enum Glance {
   ASLEEP,
   /** Some nodes are past its due epoch and others are not, so the evaluator must look. */
   UNSURE;
+
+  private static final long NONE = Long.MIN_VALUE;
 
   static Glance at(Slab slab, int instance, long outlook) {
     if (Outlook.isProved(outlook)) {
@@ -34,9 +37,11 @@ enum Glance {
       }
       if (latest == Slab.NONE) {
         return PROVED;
-      } else if (Outlook.hasOneProof(outlook)) {
-        // All needs must be met, so one alarm will do.
-        batchOf(slab, latest).setAlarm(its, latest, slab.newStamp(instance));
+      }
+      // All needs must be met, so one alarm will do.
+      long awaited = awaitedOf(slab, latest, outlook, its);
+      if (awaited != NONE) {
+        batchOf(slab, latest).setAlarm(awaited, latest, slab.newStamp(instance));
         return ASLEEP;
       }
     }
@@ -47,6 +52,28 @@ enum Glance {
     }
     awaitAnySlot(slab, instance, due);
     return ASLEEP;
+  }
+
+  /** The epoch that some node of a needed link must reach before anything is proved, if any. */
+  private static long awaitedOf(Slab slab, int link, long outlook, long needed) {
+    if (!slab.shapes.tabling(slab.lookupOf(link)).countsNodes()) {
+      return Outlook.hasOneProof(outlook) ? needed : NONE;
+    }
+    long first = slab.shapes.firstRead(slab.lookupOf(link), slab.epochOf(slab.instanceOf(link)));
+    int behind = 0;
+    long furthestBehind = Epochs.FOREVER;
+    for (Coverage.Late late : batchOf(slab, link).lateAt(slab.obligationOf(link))) {
+      if (late.through() >= needed || behind == 2) {
+        break;
+      } else if (!slab.hasMatchedAt(link, late.node())) {
+        behind++;
+        furthestBehind = Math.min(furthestBehind, late.through());
+      }
+    }
+    if (behind == 2 && Outlook.hasOneProof(outlook)) {
+      return needed;
+    }
+    return furthestBehind < first && Outlook.needsEachNode(outlook) ? first : NONE;
   }
 
   /** A slot whose nodes count one by one may gain by any node's silence, and others only by all. */

@@ -379,6 +379,11 @@ final class Slab implements InstanceHolder {
     return node >= 0 && (before >= 0 || before == ~node);
   }
 
+  /** For a link whose nodes count, and whose instance has a path. */
+  boolean hasMatchedAt(int link, int node) {
+    return links[link * LINK_WIDTH + LACKING] == ~node;
+  }
+
   boolean isMetByItsTotal(int link) {
     return (links[link * LINK_WIDTH + LACKING] & 1) != 0;
   }

@@ -174,7 +174,13 @@ final class SlabBatch extends AskedBatch {
   }
 
   private void noteGaps(List<Gap> gaps) {
+    // One window with no end brings a batch the closes of a whole group, which few rows reach.
+    long first = gaps.stream().mapToLong(Gap::from).min().orElseThrow();
+    long last = gaps.stream().mapToLong(Gap::to).max().orElseThrow();
     for (int row = 0; row < obligations().size(); row++) {
+      if (obligations().to(row) < first || obligations().from(row) > last) {
+        continue;
+      }
       for (Gap gap : gaps) {
         if (touches(gap, row)) {
           dropOutlooks(row);

@@ -10,7 +10,7 @@ import obligo.model.Epochs;
  * glossary, which have no order, condition or bound event.
  *
  * <pre>
- * | due 32 | 1 unused | slots that decide 13 | slots that are needed 13 | flags 5 |
+ * | due 32 | flag 1 | slots that decide 13 | slots that are needed 13 | flags 5 |
  * </pre>
  */
 public final class Outlook {
@@ -23,6 +23,7 @@ public final class Outlook {
   static final long MET = 1 << 2;
   static final long HAS_NEEDS = 1 << 3;
   static final long ONE_PROOF = 1 << 4;
+  static final long NEEDS_EACH_NODE = 1L << 31;
   static final int NEEDED_SHIFT = 5;
   static final int DECIDING_SHIFT = NEEDED_SHIFT + MOST_SLOTS;
 
@@ -54,9 +55,20 @@ public final class Outlook {
     return (int) (outlook >>> NEEDED_SHIFT) & ((1 << MOST_SLOTS) - 1);
   }
 
-  /** Whether no other silence could prove it. If some could, a late node need not be awaited. */
+  /**
+   * Whether no other silence could prove it. If some could, a late node need not be awaited. Where
+   * nodes count one by one, this holds only while two that have had no match are late.
+   */
   public static boolean hasOneProof(long outlook) {
     return (outlook & ONE_PROOF) != 0;
+  }
+
+  /**
+   * Whether nothing proves it while any one node, of a needed slot where nodes count one by one,
+   * has answered for none of the window.
+   */
+  public static boolean needsEachNode(long outlook) {
+    return (outlook & NEEDS_EACH_NODE) != 0;
   }
 
   /** For the outlook of no matches: whether this slot's total is enough to prove that it is met. */

@@ -1,11 +1,13 @@
 package obligo.engine.shapes;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import obligo.engine.owner.AskedBatch;
 import obligo.logic.Evaluator;
 import obligo.logic.Facts;
 import obligo.logic.Forecast;
 import obligo.logic.Formula;
+import obligo.logic.LateNodes;
 import obligo.model.Epochs;
 import obligo.model.Verdict;
 
@@ -74,7 +76,8 @@ final class OutlookMaker {
     return outlook
         | Outlook.HAS_NEEDS
         | (long) needs << Outlook.NEEDED_SHIFT
-        | (areNecessary(needs, due) ? Outlook.ONE_PROOF : 0);
+        | (areNecessary(needs, due) ? Outlook.ONE_PROOF : 0)
+        | (needsEachNode(needs) ? Outlook.NEEDS_EACH_NODE : 0);
   }
 
   private void add(int match, int[] states) {
@@ -97,20 +100,33 @@ final class OutlookMaker {
 
   /** Whether the verdict stays open while any one need is not met, whatever the others hear. */
   private boolean areNecessary(int needs, long due) {
-    for (int slot = 0; slot < slots.size(); slot++) {
-      // The nodes of such a slot count one by one, so it may matter which of them are late.
-      if (slots.get(slot).tabling().countsNodes()) {
-        return false;
-      } else if ((needs & 1 << slot) != 0) {
-        for (int each = 0; each < slots.size(); each++) {
-          facts.heard(each, each == slot ? neededOf(slot, due) - 1 : Epochs.FOREVER);
-        }
-        if (forecast().isProved()) {
-          return false;
-        }
-      }
+    return IntStream.range(0, slots.size())
+        .filter(slot -> (needs & 1 << slot) != 0)
+        .noneMatch(slot -> isProvedWithout(slot, 2, neededOf(slot, due) - 1));
+  }
+
+  private boolean needsEachNode(int needs) {
+    return IntStream.range(0, slots.size())
+        .filter(slot -> (needs & 1 << slot) != 0 && slots.get(slot).tabling().countsNodes())
+        .noneMatch(slot -> isProvedWithout(slot, 1, EPOCH + slots.get(slot).first() - 1));
+  }
+
+  /**
+   * With all answers but those of one slot after an epoch. If its nodes count one by one, only so
+   * many lack them, and none of those is the node that has the matches.
+   */
+  private boolean isProvedWithout(int slot, int lateNodes, long through) {
+    for (int each = 0; each < slots.size(); each++) {
+      facts.heard(each, Epochs.FOREVER);
     }
-    return true;
+    if (slots.get(slot).tabling().countsNodes()) {
+      var late =
+          IntStream.rangeClosed(1, lateNodes).mapToObj(node -> new LateNodes.Late(node, through));
+      facts.heard(slot, Epochs.FOREVER, LateNodes.of(late));
+    } else {
+      facts.heard(slot, through);
+    }
+    return forecast().isProved();
   }
 
   private boolean isProvedWith(int needs, long due) {

@@ -356,6 +356,26 @@ class LivePathTest {
     assertThat(owner.openAfterJudging()).isZero();
   }
 
+  /** One evaluation is more than a unit of work, and sixteen glances are one. */
+  @Test
+  void whereNodesCountAnInstanceThatNeedsALateOneIsNotEvaluatedInVain() {
+    var owner = new Owner("always[0,6] nodes(ack(k == r.k) at both) <= 1");
+    owner.open(100, 7);
+    owner.answer(HUB, 99, 102);
+    assertThat(owner.openAfterJudging()).isOne();
+    Peers.Listener hub = owner.listenerOf(HUB);
+
+    hub.heardSilence(new Coverage(110, List.of(new Coverage.Late(C, 99))));
+    assertThat(owner.live.judgeSome(1_000)).as("work").isOne();
+    assertThat(owner.openAfterJudging()).isOne();
+
+    hub.heardSilence(new Coverage(110, List.of(new Coverage.Late(C, 101))));
+    assertThat(owner.openAfterJudging()).isOne();
+    hub.heardSilence(new Coverage(110, List.of(new Coverage.Late(C, 102))));
+    assertThat(owner.openAfterJudging()).isZero();
+    assertThat(owner.failures()).isZero();
+  }
+
   @Test
   void onlyWhatAwaitsAnOverdueWindowIsParked() {
     var owner =
