@@ -53,6 +53,18 @@ A healthy run of those 60 nodes at the usual prices is the same to the byte and 
 - **Nor did the second.** Our simulated hubs had room for all fed keys, and real ones have not. Owners are at different epochs, and each needs receipts from all routers. Routers served them in order of arrival, so they threw away what a pass had fed ahead before its owners came back, and members fed the same epochs again and again. With hubs of 48 MiB the run above shows it: the backlog stood still after the slowdown, and nodes did six times their work. A window needs routers that serve the lowest epoch first. With those, that run ended 4 s after its load and not 36, with 6.8 million units at the nodes and not 37.
 - **Owners parked what a router only kept waiting** for such a pass: 5,709 instances at once in that run. While the window is closed they now do so only after 32 s of silence, which gave 652.
 
+## At full size
+
+With the window and those routers, `random` 91006 on 320 cores gave 246.97 of its 247.11 million verdicts before its last driver gave up, 81 s after the load. Seven of eight drivers were done within about 40 s of it. Under load it kept about half the pace, and the hubs' threads waited for a core longer than they ran.
+The tail was the busiest node, with 1.3 cores at work. Soon after the load its profile had two costs that only late instances pay:
+
+| cost | share of its monitor | change |
+| --- | --- | --- |
+| One window with no end brings a batch the closes of all members, and each row was compared with each | 10% | Rows that end before the first are passed over |
+| `nodes(...) <= 1` went to the evaluator whenever a member was late, and again whenever one moved | up to 17% | An `Outlook` now says whether one or two late members rule a proof out, and the instance then sleeps |
+
+In the simulator, with 40 nodes and the busiest paused for 28 s, that rule's evaluations fell from about 185,000 to 63,000. Neither change was measured at full size by itself.
+
 ## What it did not replace
 
 | mechanism | why it stays |

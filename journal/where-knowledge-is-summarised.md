@@ -50,7 +50,7 @@ No further way to a false verdict was found.
 
 | Place | What it leaves out | Who may rely on it, and why |
 | --- | --- | --- |
-| `Outlooks`, `Glance` | The trigger, gaps, and which node answered | Only rules with no glossary, away from epoch 0. A need is met by the least node. Where nodes count one by one and are out of step, the evaluator looks. |
+| `Outlooks`, `Glance` | The trigger, gaps, and which node answered | Only rules with no glossary, away from epoch 0. A need is met by the least node. Where nodes count one by one and are out of step, the evaluator looks, unless it has found that as many late nodes rule a proof out. A mistake there would delay. |
 | `Balance` | Ranges | One linear comparison of sums of required fields. It says only "met", and only with no gap. |
 | `Asks`, `SharedRows` | Separate obligations | Each reader cuts out its own window. A row that needs one match, or takes totals, is shared only with an equal window. |
 | `AskedBatch.copyTo` | Nothing | Coverage is cut at the obligation's end, and has all late nodes. |
