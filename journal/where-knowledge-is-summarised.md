@@ -2,7 +2,7 @@
 
 W301 came from a summary that was right for the forms of rule that its author had in mind. So a model read the places in `planner`, `logic` and `engine` that summarise, cap, filter or skip knowledge.
 It asked of each which forms may rely on it, and whether something unknown can pass for empty there. **These judgements are by reading.** Only the row for `Heard` was tried, and it was [a bug](bugs/a1-dropped-epochs-became-a-gap-for-stored-instances.md).
-No further way to a false verdict was found.
+No further way to a false verdict was found then. The simulator later showed one, in the row for `MemberStream`.
 
 ## `planner` and `logic`
 
@@ -64,6 +64,7 @@ No further way to a false verdict was found.
 | Place | What it leaves out | Who may rely on it, and why |
 | --- | --- | --- |
 | `Heard` | For whom a gap was told | **A bug, now fixed.** One rule's dropped epochs became a gap for all stored instances. |
+| `MemberStream`, `Tap`, `RepeatFilter` | What a node has told before | **A bug, now fixed.** A node that has [lost its journal](bugs/stored-instances-took-lost-epochs-for-silence.md) answers a second question otherwise. Every answer's gaps count, and a state goes on from what the node says now. |
 | `StoredFacts` | One keeper's matches | Each node's count from the keeper that is further. A member that was left out has answered nothing. |
 | `GroupFrontier`, `KeepersFrontiers` | Nothing | The rows that both keepers have told the same, until either's next news. `KeepersFrontiersTest` compares them with a naive twin. |
 | `Crossings`, `AskedSources.active` | Deadlines that no member has passed, and sources with no news | A mistake would delay. A new monitor reads all, and each save stirs all. |

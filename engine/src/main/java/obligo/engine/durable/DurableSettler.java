@@ -517,10 +517,15 @@ final class DurableSettler {
                             null)));
           }
         };
-    if (!changes.keysSetIn(
-        epochs.epoch(),
-        epochs.through(),
-        (high, low) -> table.visit(state, high, low, visits, tell))) {
+    // The owner may hold values from a journal that has since been lost. Here those keys were
+    // unknown before, so a gap is no change.
+    boolean isAFirstGap =
+        epochs.end() != Batch.End.SEAL && !together.values().stream().allMatch(Feed::hasHadAGap);
+    if (isAFirstGap
+        || !changes.keysSetIn(
+            epochs.epoch(),
+            epochs.through(),
+            (high, low) -> table.visit(state, high, low, visits, tell))) {
       table.visitAll(state, visits, tell);
     }
   }

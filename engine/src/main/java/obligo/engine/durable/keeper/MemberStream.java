@@ -209,20 +209,36 @@ final class MemberStream {
     for (Tap tap : taps.values()) {
       Answers fed = requireNonNull(tap.after(delivered));
       work += fed.matches().size() / Weight.EVENTS_A_UNIT;
-      for (Gap gap : fed.gaps()) {
-        if (gap.to() > delivered && gap.from() <= last) {
-          gaps.add(new Gap(member, Math.max(gap.from(), delivered + 1), Math.min(gap.to(), last)));
-        }
-      }
+      fed.gaps().forEach(this::add);
       switch (tap.query()) {
         case Query.Events events -> {
           remember(events.index().name(), fed.matches());
           visit(events.index().name(), fed.matches());
         }
-        case Query.States state -> visit(state, fed.matches());
+        case Query.States state -> {
+          if (tap.mayHoldLostValues(feeds.values(), delivered, lookedUp)) {
+            table.visitAll(state, visits, setting(delivered + 1, Matches.UNKNOWN));
+          }
+          visit(state, fed.matches());
+        }
       }
     }
+    if (!gaps.isEmpty() && knowsNoState()) {
+      feeds.values().forEach(feed -> feed.noteUnknownStates(member));
+    }
     return work;
+  }
+
+  private boolean knowsNoState() {
+    List<Tap> ofStates =
+        taps.values().stream().filter(tap -> tap.query() instanceof Query.States).toList();
+    return !ofStates.isEmpty() && ofStates.stream().allMatch(tap -> tap.isBlankIn(lookedUp));
+  }
+
+  private void add(Gap gap) {
+    if (gap.to() > delivered && gap.from() <= lookedUp) {
+      gaps.add(new Gap(member, Math.max(gap.from(), delivered + 1), Math.min(gap.to(), lookedUp)));
+    }
   }
 
   private void remember(QueryName index, Matches keys) {
@@ -252,21 +268,23 @@ final class MemberStream {
     int[] rows = inTheStretch(keys);
     filter.noteFed(rows.length);
     for (int at : rows) {
-      long epoch = keys.epoch(at);
       boolean isReset = keys.value(at) >= RESET;
       long value = keys.value(at) - (isReset ? RESET : 0);
-      ObligationTable.KeyVisitor visitor =
-          (key, row, _, _) -> {
-            if (epoch <= row.to()) {
-              offer(row, key, Matches.NO_WITNESS, epoch, value);
-            }
-          };
+      ObligationTable.KeyVisitor visitor = setting(keys.epoch(at), value);
       if (isReset) {
         table.visitAll(state, visits, visitor);
       } else {
         table.visit(state, keys.keyHigh(at), keys.keyLow(at), visits, visitor);
       }
     }
+  }
+
+  private ObligationTable.KeyVisitor setting(long epoch, long value) {
+    return (key, row, _, _) -> {
+      if (epoch <= row.to()) {
+        offer(row, key, Matches.NO_WITNESS, epoch, value);
+      }
+    };
   }
 
   /** Each row is visited once, and is given its matches in order. */
@@ -340,6 +358,8 @@ final class MemberStream {
             questions.ifAny(row, check.key()),
             found -> offer(row, found));
       }
+      // The member may have lost its journal since it fed these keys.
+      checked.gaps().forEach(this::add);
       checks.clear();
       checked = new AskedRows(context, new int[] {member});
       mostMatchesOfChecks = 0;

@@ -1,11 +1,19 @@
 package obligo.engine.durable.keeper;
 
+import static obligo.protocol.Feed.RESET;
+
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
+import obligo.engine.durable.settler.Feed;
+import obligo.model.Epochs;
 import obligo.planner.Query;
 import obligo.protocol.Answers;
+import obligo.protocol.Gap;
 import obligo.protocol.Lasting;
+import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +30,15 @@ final class Tap implements Peers.Listener {
   private final Deque<Answers> answers = new ArrayDeque<>();
   private Peers.@Nullable Inquiry inquiry;
   private int keys;
+
+  /** The epochs of gaps in which no key of its state is known, in order. */
+  private final Deque<Gap> blanks = new ArrayDeque<>();
+
+  /** The epoch of its last row, if that made all keys unknown. */
+  private long unknownSince = Epochs.FOREVER;
+
+  /** The feeds whose rows have been told of the blank in which it stands. */
+  private Set<Feed> toldOfTheBlank = Set.of();
 
   Tap(Peers peers, int member, Lasting.Share share, Query query, int filter) {
     this.peers = peers;
@@ -52,9 +69,49 @@ final class Tap implements Peers.Listener {
       if (isOfTheSecondKeeper) {
         batch.setSpare();
       }
+      toldOfTheBlank = Set.of();
       inquiry = peers.ask(member, batch, this);
     }
     return answers.peek();
+  }
+
+  /** Whether an epoch is a gap, and no key is known in it. Calls must not go back in time. */
+  boolean isBlankIn(long epoch) {
+    while (!blanks.isEmpty() && blanks.getFirst().to() < epoch) {
+      blanks.remove();
+    }
+    return !blanks.isEmpty() && blanks.getFirst().from() <= epoch;
+  }
+
+  /**
+   * Notes that these feeds go on from one epoch through another. Returns whether some of them may
+   * hold values that the member has lost since it told them. It tells only of changes, and so would
+   * never say that those are unknown.
+   */
+  boolean mayHoldLostValues(Collection<Feed> feeds, long after, long through) {
+    boolean may = isBlankIn(after) && !toldOfTheBlank.containsAll(feeds);
+    toldOfTheBlank = isBlankIn(through) ? Set.copyOf(feeds) : Set.of();
+    return may;
+  }
+
+  private void noteBlanks(Answers next) {
+    Matches rows = next.matches();
+    int at = 0;
+    for (Gap gap : next.gaps()) {
+      for (; at < rows.size() && rows.epoch(at) <= gap.to(); at++) {
+        noteRow(rows, at);
+      }
+      if (unknownSince <= gap.to() && unknownSince < Epochs.FOREVER) {
+        blanks.add(new Gap(member, Math.max(unknownSince, gap.from()), gap.to()));
+      }
+    }
+    if (at < rows.size()) {
+      noteRow(rows, rows.size() - 1);
+    }
+  }
+
+  private void noteRow(Matches rows, int at) {
+    unknownSince = rows.value(at) == RESET + Matches.UNKNOWN ? rows.epoch(at) : Epochs.FOREVER;
   }
 
   /** Whether it has asked, and has no answer in hand. */
@@ -72,6 +129,9 @@ final class Tap implements Peers.Listener {
   @Override
   public void answered(Answers next) {
     answers.add(next);
+    if (query() instanceof Query.States) {
+      noteBlanks(next);
+    }
     keys += 1 + next.matches().size();
     if (keys > MOST_KEYS && answers.size() > 1) {
       cancel();

@@ -307,7 +307,7 @@ public final class AskedSources {
     Arrays.fill(epochs, Epochs.FOREVER);
     for (AskedSource asked : all()) {
       long first =
-          Math.min(epochOf(asked.heard().firstIncomplete()), asked.heard().firstOwedEpoch());
+          Math.min(epochOf(asked.heard().firstIncomplete()), asked.heard().firstNeededEpoch());
       for (int node : asked.nodes()) {
         epochs[node] = Math.min(epochs[node], first);
       }

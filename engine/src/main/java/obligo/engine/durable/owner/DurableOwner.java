@@ -1,7 +1,5 @@
 package obligo.engine.durable.owner;
 
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -26,7 +24,6 @@ import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.model.Verdict;
 import obligo.planner.Lookup;
-import obligo.planner.Query;
 import obligo.protocol.Frontier;
 import obligo.protocol.Gap;
 import obligo.protocol.InstanceId;
@@ -54,10 +51,13 @@ public final class DurableOwner {
   /** What one row lacks. */
   private static final class Arrival {
     /** By the news that they came in. Each match names its slot's stored number. */
-    final List<Matches> matches = new ArrayList<>(1);
+    final List<Told> matches = new ArrayList<>(1);
 
     boolean isNewlyIncluded;
   }
+
+  /** One row's matches in one news, and how far it had been answered before that. */
+  private record Told(Matches matches, Frontier heard) {}
 
   private final DurableContext context;
   private final PendingInstances pending;
@@ -326,9 +326,10 @@ public final class DurableOwner {
       int node = asked.nodes().length == 1 ? asked.nodes()[0] : matches.node(row);
       long witness = news.witnesses().getLong(matches.obligation(row));
       // A row that an earlier session stored may begin before what has been heard since.
-      if (matches.epoch(row) > asked.heard().through(tag.instance()).at(node)
-          && sources.mayAsk(tag.instance(), asked)) {
-        if (asked.nodes().length > 1 && matches.epoch(row) > news.through().at(node)) {
+      boolean isNew = matches.epoch(row) > asked.heard().through(tag.instance()).at(node);
+      boolean isWanted = sources.mayAsk(tag.instance(), asked);
+      if (isWanted) {
+        if (isNew && asked.nodes().length > 1 && matches.epoch(row) > news.through().at(node)) {
           // It may count only once this keeper is further than the other.
           deadlines.add(asked, node, matches.epoch(row), tag.instance());
         }
@@ -340,11 +341,13 @@ public final class DurableOwner {
             matches.value(row),
             matches.report(row));
         ofRow.setWitness(ofRow.size() - 1, witness);
-      } else if (witness != Matches.NO_WITNESS) {
+      }
+      if (!(isNew && isWanted) && witness != Matches.NO_WITNESS) {
         asked.noteMistake(); // Nothing will verify it.
       }
     }
-    byRow.forEach((id, found) -> arrivingFor(id).matches.add(found));
+    byRow.forEach(
+        (id, found) -> arrivingFor(id).matches.add(new Told(found, asked.heard().through(id))));
     Frontier told = asked.heard().cursor().through();
     List<Lasting.Tag> included = asked.follow(news);
     included.forEach(tag -> arrivingFor(tag.instance()).isNewlyIncluded = true);
@@ -386,43 +389,8 @@ public final class DurableOwner {
 
   private void add(Arrival arrival, StoredInstance instance) {
     instance.hasOnlyNewEpochs = !arrival.isNewlyIncluded;
-    Matches own = instance.matches;
-    Long2LongMap lastTold = new Long2LongOpenHashMap(2);
-    int noted = 0;
-    for (Matches news : arrival.matches) {
-      for (; noted < own.size(); noted++) {
-        lastTold.mergeLong(StoredInstance.slotAndNode(own, noted), own.epoch(noted), Math::max);
-      }
-      add(news, instance, lastTold);
-    }
-  }
-
-  /** Matches that came ahead of their cursor may come again. A state's last in an epoch counts. */
-  private void add(Matches news, StoredInstance instance, Long2LongMap lastTold) {
-    for (int row = 0; row < news.size(); row++) {
-      Lookup lookup = instances.lookupOfTag(instance, news.obligation(row));
-      if (lookup == null
-          || !sources.verify(instance, lookup, news.witness(row))
-          || instance.isSatisfied(lookup, news.epoch(row))) {
-        continue;
-      }
-      long last =
-          lastTold.getOrDefault(StoredInstance.slotAndNode(lookup.slot(), news.node(row)), -1);
-      if (lookup.query() instanceof Query.States
-          ? news.epoch(row) >= last
-          : news.epoch(row) > last) {
-        instance.isChanged = true;
-        instances
-            .reports()
-            .addMatch(
-                instance,
-                lookup.slot(),
-                news.node(row),
-                news.epoch(row),
-                news.value(row),
-                news.report(row));
-      }
-    }
+    var filter = new RepeatFilter(instances, sources, instance);
+    arrival.matches.forEach(told -> filter.add(told.matches(), told.heard()));
   }
 
   /** Judges a row's instance, unless that has gone. Returns the work done. */

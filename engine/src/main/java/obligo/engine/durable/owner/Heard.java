@@ -190,6 +190,12 @@ public final class Heard {
         : Epochs.FOREVER;
   }
 
+  /** The epoch before that, whose states are told anew if the rows have to be asked again. */
+  long firstNeededEpoch() {
+    long owed = firstOwedEpoch();
+    return owed == Epochs.FOREVER ? owed : Math.max(0, owed - 1);
+  }
+
   /** Takes a gap that holds for all rows. Returns whether any of it is new. */
   public boolean add(Gap gap) {
     return addTo(gaps, gap);

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
@@ -114,11 +115,15 @@ public final class Feed {
   /** For each node, no row of the account has had a match or a gap since this epoch. */
   private final long[] silentAfter;
 
+  /** The members that know no key of any state in the epoch that was last looked up. */
+  private final BitSet knowingNoState = new BitSet(0);
+
   /** As in the {@link Cursor}. */
   private final Map<Integer, InstanceId> leftOut;
 
   private final RollCalls rollCalls;
   private boolean isCancelled;
+  private boolean hasHadAGap;
   private InstanceId end;
   private long firstOfPrefixes = Epochs.FOREVER;
   private boolean needsWholeKeys;
@@ -249,7 +254,21 @@ public final class Feed {
   }
 
   public void noteLookedUp(int node, long epoch) {
-    lookedUp[Arrays.binarySearch(nodes, node)] = epoch;
+    int at = Arrays.binarySearch(nodes, node);
+    if (lookedUp[at] != epoch) {
+      lookedUp[at] = epoch;
+      knowingNoState.clear(node);
+    }
+  }
+
+  /** Notes that no key of any state is known in the epoch that was last looked up at a member. */
+  public void noteUnknownStates(int member) {
+    knowingNoState.set(member);
+  }
+
+  /** Whether it has gone through a gap, apart from those that its searches have found. */
+  public boolean hasHadAGap() {
+    return hasHadAGap;
   }
 
   /** Notes that it has been offered all of a node's matches through an epoch. */
@@ -257,6 +276,7 @@ public final class Feed {
     noteLookedUp(node, epoch);
     schedule.advance(node, epoch);
     addGaps(newGaps);
+    hasHadAGap |= !newGaps.isEmpty();
   }
 
   private void addGaps(List<Gap> found) {
@@ -375,6 +395,7 @@ public final class Feed {
       tell(new Lasting.NeedsWholeKeys());
     } else {
       searches.add(new PastSearch(context, rows, sought, nodes, upTo, leftOut.keySet()));
+      searches.getLast().endWithUnknownStatesAt(knowingNoState.stream().toArray());
     }
   }
 

@@ -54,6 +54,7 @@ final class PastSearch {
 
   private final Map<Integer, Leg> ofOne = new TreeMap<>();
   private final List<Feed.Found> later = new ArrayList<>();
+  private int[] knowingNoState = {};
   private long patientUntilMs = Long.MAX_VALUE;
 
   /**
@@ -92,6 +93,14 @@ final class PastSearch {
             .mapToLong(upTo::at)
             .min()
             .orElse(-1);
+  }
+
+  /**
+   * A hub may still have the values that these members told it before they lost their journals. The
+   * feed goes on from what they say now, and will tell only of changes to that.
+   */
+  void endWithUnknownStatesAt(int[] members) {
+    knowingNoState = members;
   }
 
   int size() {
@@ -207,10 +216,7 @@ final class PastSearch {
     for (int row = stored.first(); row < stored.end() && stored.batch().isRepeated(); row++) {
       for (int node : stored.queryAt(row) instanceof Query.States ? nodes : new int[0]) {
         if (from(row) <= upTo.at(node)) {
-          Tag tag = stored.batch().tags().get(row);
-          taker.accept(
-              new Feed.Found(
-                  tag, node, from(row), Matches.OFF, Values.NONE, Matches.NO_WITNESS, null));
+          taker.accept(valueOf(row, node, from(row), Matches.OFF));
         }
       }
     }
@@ -224,7 +230,19 @@ final class PastSearch {
                         taker.accept(found);
                       }
                     }));
+    for (int row = stored.first(); row < stored.end() && knowingNoState.length > 0; row++) {
+      for (int node : stored.queryAt(row) instanceof Query.States ? knowingNoState : new int[0]) {
+        if (upTo.at(node) < stored.batch().obligations().to(row)) {
+          taker.accept(valueOf(row, node, upTo.at(node), Matches.UNKNOWN));
+        }
+      }
+    }
     later.forEach(taker);
+  }
+
+  private Feed.Found valueOf(int row, int node, long epoch, int value) {
+    Tag tag = stored.batch().tags().get(row);
+    return new Feed.Found(tag, node, epoch, value, Values.NONE, Matches.NO_WITNESS, null);
   }
 
   List<Gap> gaps() {
