@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import obligo.engine.durable.rows.DurableContext;
+import obligo.engine.durable.rows.GroupFrontier;
 import obligo.engine.durable.rows.Source;
 import obligo.engine.durable.rows.Weight;
 import obligo.model.Epochs;
@@ -366,7 +367,7 @@ public final class Feed {
           && searches.getFirst().isReachedBy(this::through)) {
         PastSearch search = searches.remove();
         search.forEach(this::add);
-        addGaps(search.gaps());
+        addGaps(covered(search.gaps()));
         search.cancel();
         end = search.end();
         send(search.mark(), search.size());
@@ -382,6 +383,15 @@ public final class Feed {
         return;
       }
     }
+  }
+
+  /**
+   * Hubs may know of gaps that it has yet to reach. An owner that heard of one early would not
+   * review its rows when the cursor got there.
+   */
+  private List<Gap> covered(List<Gap> found) {
+    long[] reached = Arrays.stream(nodes).mapToLong(this::through).toArray();
+    return GroupFrontier.covered(found, Frontier.of(nodes, reached));
   }
 
   private void beginSearch(Stored rows) {
