@@ -357,10 +357,18 @@ public final class Settler implements Answerer {
 
   /** Whether a checkpoint from this epoch on would be quick. If not, steps will make it so. */
   public boolean prepareCheckpoint(long keepFrom) {
-    boolean isQuick = !states.lackACheckpointAt(keepFrom);
-    awaitedCheckpoint = isQuick ? -1 : keepFrom;
+    boolean isQuick = !states.lackACheckpointAt(firstToKeep(keepFrom));
+    awaitedCheckpoint = isQuick ? -1 : firstToKeep(keepFrom);
     isIdle &= isQuick;
     return isQuick;
+  }
+
+  /**
+   * A checkpoint may have only the values of its first epoch, so the journal must have all from
+   * there on. An earlier monitor may have released more than this one would.
+   */
+  private long firstToKeep(long keepFrom) {
+    return Math.min(Math.max(keepFrom, saved.released()), saved.next());
   }
 
   /**
@@ -377,12 +385,12 @@ public final class Settler implements Answerer {
       throw new IllegalStateException(
           "A checkpoint would lose the states that are not yet declared");
     }
-    long first = Math.min(keepFrom, saved.next());
+    long first = firstToKeep(keepFrom);
     workDone += states.catchUp(journal, first, Long.MAX_VALUE);
     while (states.lackACheckpointAt(first)) {
       workDone += forACheckpoint.advance(first, first, REPLAYED_AT_ONCE);
     }
-    byte[] checkpoint = states.checkpoint(first, ifSmallFrom);
+    byte[] checkpoint = states.checkpoint(first, Math.min(keepFrom, ifSmallFrom));
     lastCheckpoint = checkpoint;
     awaitedCheckpoint = -1;
     forACheckpoint.end();

@@ -55,7 +55,7 @@ class PastOnDiskTest {
       new SettlerLimits(SHARE, 1 << 24, SHARE, 1 << 16, SettlerLimits.USUAL.tests());
   private final List<Long> epochsOfSaving = new ArrayList<>();
   private int savedInAStep;
-  private final Settler settler =
+  private Settler settler =
       new Settler(0, journal, TestCluster.SECRET, 0, null, () -> limits, new SlowDisk());
 
   /** It takes the words of a save that has begun as late as it may. */
@@ -165,6 +165,29 @@ class PastOnDiskTest {
     runUntil(EPOCHS + 120);
 
     assertThat(disk.bytes()).isLessThan(most / 10);
+  }
+
+  /**
+   * The first checkpoint has epochs that the journal drops, since it keeps a small state longer.
+   */
+  @Test
+  void aSuccessorThatWouldKeepMoreThanTheJournalHasLosesNoState() {
+    Plan plan = plan(OF_A_STATE, "state held(id) from hold to release");
+    settler.addPlan(plan);
+    runUntil(20);
+    byte[] small = settler.checkpoint(10, 0);
+    journal.releaseBefore(10);
+    succeed(plan, small);
+    runUntil(EPOCHS);
+
+    succeed(plan, settler.checkpoint(5, journal.first()));
+
+    ask(plan.rule(1).lookups().getFirst(), IDS, 10, 40);
+  }
+
+  private void succeed(Plan plan, byte[] checkpoint) {
+    settler = new Settler(0, journal, TestCluster.SECRET, 0, checkpoint, () -> limits, disk);
+    settler.addPlan(plan);
   }
 
   /** The heap has no room for the 300 epochs that a late owner could ask about. */
