@@ -2,6 +2,7 @@ package obligo.storage.copies;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import obligo.golden.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class PackingBudgetTest {
@@ -31,6 +32,18 @@ class PackingBudgetTest {
   @Test
   void aBacklogBehindANarrowLinkIsPacked() {
     assertThat(pack(100, 40, 400)).doesNotContain("-");
+  }
+
+  @Test
+  @KnownBug(value = "window-at-once", fails = "the entries that are packed")
+  void soIsOneThatLeavesAWindowAtATime() {
+    var marks = new StringBuilder();
+    for (int window = 0; window < 10; window++) {
+      marks.append(pack(12, 20, 0));
+      nowMs += 12 * 400;
+    }
+
+    assertThat(marks).as("the entries that are packed").doesNotContain("-");
   }
 
   @Test
