@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import obligo.model.Epochs;
 import obligo.model.Prefetch;
 import obligo.protocol.Gap;
@@ -267,6 +268,11 @@ final class Agenda {
   /** The newest epoch that some node has told of, or -1. No answer rests on it. */
   long newestEpoch() {
     return present.newest();
+  }
+
+  /** The same for most of these nodes. Unlike that, it is not led by one that seals in advance. */
+  long epochOfMost(IntStream nodes) {
+    return present.reachedByMostOf(nodes);
   }
 
   /** Notes that many nodes get on without catching up. */

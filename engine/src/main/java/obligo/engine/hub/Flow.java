@@ -160,7 +160,8 @@ final class Flow {
     long from = search.firstEpoch();
     boolean isLate =
         search.batch().rows().isOverdue()
-            || from < agenda.newestEpoch() - longestPast - SPARE_EPOCHS;
+            || from + longestPast + SPARE_EPOCHS
+                < agenda.epochOfMost(IntStream.of(search.place().nodes));
     return isLate
         && search.lastEpoch() - from <= LATE_EPOCHS
         && (current != null || isCramped || present - from >= keptEpochs);
@@ -173,7 +174,9 @@ final class Flow {
       long kept = current == null ? newest : current.firstEpoch();
       boolean isGuess = Double.isNaN(measuredRate());
       long fit = isGuess ? Math.min(epochsThatFit, GUESSED_EPOCHS) : epochsThatFit;
-      past.serve(new PastFeeds.Terms(newest, kept, rowsAnEpoch(measuredRate()), fit), nowMs);
+      long ofMost = agenda.epochOfMost(members.stream());
+      past.serve(
+          new PastFeeds.Terms(newest, ofMost, kept, rowsAnEpoch(measuredRate()), fit), nowMs);
     }
   }
 

@@ -35,11 +35,11 @@ final class Pass {
   private long copiesSaved;
 
   /** Its first searches end in the epoch {@code needed}. */
-  Pass(Rendezvous rendezvous, long from, long needed, long to, long present, long nowMs) {
+  Pass(Rendezvous rendezvous, long from, long needed, long to, long reachedByMost, long nowMs) {
     this.rendezvous = rendezvous;
     this.from = from;
     this.to = to;
-    target = Math.min(to, present);
+    target = Math.min(to, reachedByMost);
     looksAhead = to >= needed + SLICE_EPOCHS;
     beganMs = nowMs;
     fedAtMs = nowMs;

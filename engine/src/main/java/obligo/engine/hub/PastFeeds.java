@@ -39,11 +39,13 @@ final class PastFeeds {
   /**
    * What a flow knows of its feeds.
    *
+   * @param reachedByMost no search waits for members to feed a later epoch, which may be to come
    * @param keptFrom searches that begin in this epoch or later need no pass
    * @param rowsAnEpoch what all members feed together
    * @param epochsThatFit in all its passes together
    */
-  record Terms(long present, long keptFrom, double rowsAnEpoch, long epochsThatFit) {}
+  record Terms(
+      long present, long reachedByMost, long keptFrom, double rowsAnEpoch, long epochsThatFit) {}
 
   /** It equals only itself. */
   private static final class Waiting {
@@ -162,7 +164,7 @@ final class PastFeeds {
     if (fitting < to && !passes.isEmpty()) {
       return false;
     }
-    begin(from, to, Math.max(to, Math.min(wanted, fitting)), terms.present, nowMs);
+    begin(from, to, Math.max(to, Math.min(wanted, fitting)), terms.reachedByMost, nowMs);
     return true;
   }
 
@@ -216,8 +218,8 @@ final class PastFeeds {
     return free;
   }
 
-  private void begin(long from, long needed, long to, long present, long nowMs) {
-    var pass = new Pass(opener.apply(to), from, needed, to, present, nowMs);
+  private void begin(long from, long needed, long to, long reachedByMost, long nowMs) {
+    var pass = new Pass(opener.apply(to), from, needed, to, reachedByMost, nowMs);
     passes.add(pass);
     wasted = 0;
     List<Waiting> all = List.copyOf(waiting);

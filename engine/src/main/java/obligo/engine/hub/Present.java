@@ -2,6 +2,7 @@ package obligo.engine.hub;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The epoch that nodes are expected to have reached. No answer rests on it. Idle ledgers seal
@@ -45,6 +46,12 @@ final class Present {
   /** The newest epoch that some node has told of, or -1. */
   long newest() {
     return newest;
+  }
+
+  /** The last epoch that most of these nodes have told of, or -1. It is an error to name none. */
+  long reachedByMostOf(IntStream nodes) {
+    long[] told = nodes.mapToLong(node -> node < next.length ? next[node] : 0).sorted().toArray();
+    return told[(told.length - 1) / 2] - 1;
   }
 
   long at(long nowMs) {

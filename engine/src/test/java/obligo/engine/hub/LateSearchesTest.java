@@ -11,6 +11,7 @@ import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Topology;
 import obligo.planner.Lookup;
+import obligo.planner.Need;
 import obligo.planner.Plan;
 import obligo.planner.Values;
 import org.junit.jupiter.api.Test;
@@ -125,6 +126,29 @@ class LateSearchesTest {
 
     assertThat(asked)
         .allMatch(each -> each.coverage().leastAt(new int[] {1}) >= each.obligations.lastEpoch());
+  }
+
+  /** The router knows of its lead from another rule, before it has a rendezvous for this one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noSearchWaitsForMembersToReachOneThatSealsInAdvance(boolean isOverdue) {
+    IntStream.range(0, 400).forEach(_ -> journals.getFirst().saveNext());
+    run(10, STATES);
+    asked.clear();
+    Lookup lookup = PLAN.rule(EVENTS).lookups().getFirst();
+
+    for (int epoch = 0; epoch < 60; epoch++) {
+      var batch = new CheckedBatch(ALL, journals, false);
+      for (int row = 0; row < ROWS; row++) {
+        batch.add(
+            lookup.query(), Need.EPOCHS, keyOf(present, row), Values.NONE, present, present + 200);
+      }
+      send(batch, isOverdue);
+      run(1);
+      // An overdue search may wait a second for the next pass.
+      assertThat(asked.subList(0, Math.max(0, asked.size() - (isOverdue ? 13 : 3))))
+          .allMatch(each -> each.coverage().least() >= each.obligations.firstEpoch());
+    }
   }
 
   @Test
@@ -289,6 +313,10 @@ class LateSearchesTest {
           lookup.query(), lookup.need(), keyOf(epoch, row), Values.NONE, epoch, epoch + WINDOW);
       batch.obligations.setDueAtEnd(row, lookup.isDueAtEnd());
     }
+    send(batch, isOverdue);
+  }
+
+  private void send(CheckedBatch batch, boolean isOverdue) {
     if (isOverdue) {
       batch.obligations.setOverdue();
     }
