@@ -21,7 +21,7 @@ The simulator hid most of this, since it did not count members, legs or gaps as 
 | `Closes` | One list for a router. A batch notes how far it has read, and one that ends before the first close reads nothing. |
 | `Flow`, `OldestAsked` | Keys stay until the latest owner has come to them. While an owner is late, they may take half of the room that batches do not need. A feed is not judged while its searches are queued or late. |
 | `Flows` | When room is short, the oldest keys of all flows go first. The largest flow used to, and that could be a state's present keys. |
-| `PastFeeds`, `Pass` | A late search that is older than the kept keys waits for a feed with a last epoch. The earliest go first, a pass is as long as fits and has been paid for, and it stays for its owners' next searches. |
+| `PastFeeds`, `Pass` | A late search that is older than the kept keys waits for a feed with a last epoch. The earliest go first, a pass is as long as fits and has been paid for, and it stays for its owners' next searches. Late means [behind most members](bugs/passes-waited-for-a-ledger-that-sealed-ahead.md). |
 | `Admission` | [A full router](bugs/a-full-router-starves-new-questions.md) takes guests. |
 
 ## What each change gains
