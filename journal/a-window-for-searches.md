@@ -56,7 +56,8 @@ A healthy run of those 60 nodes at the usual prices is the same to the byte and 
 ## At full size
 
 With the window and those routers, `random` 91006 on 320 cores gave 246.97 of its 247.11 million verdicts before its last driver gave up, 81 s after the load. Seven of eight drivers were done within about 40 s of it. Under load it kept about half the pace, and the hubs' threads waited for a core longer than they ran.
-The tail was the busiest node, with 1.3 cores at work. Soon after the load its profile had two costs that only late instances pay:
+A fresh seed, 93117, gave all its 180,675,718 verdicts, and all were right, but the last came over 100 s after the load. The aim was 15 s.
+The tail of 91006 was the busiest node, with 1.3 cores at work. Soon after the load its profile had two costs that only late instances pay:
 
 | cost | share of its monitor | change |
 | --- | --- | --- |
