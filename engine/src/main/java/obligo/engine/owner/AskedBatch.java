@@ -38,6 +38,9 @@ public class AskedBatch implements Peers.Listener {
   private final Obligations obligations;
   private List<Gap> gaps = List.of();
 
+  /** No gap begins sooner. A late owner hears of every member's close, long after its windows. */
+  private long firstGapEpoch = Long.MAX_VALUE;
+
   /** Its coverage, held in parts so that reading it costs no second look into memory. */
   private long through = Coverage.NOTHING.through();
 
@@ -157,6 +160,7 @@ public class AskedBatch implements Peers.Listener {
     if (!answers.gaps().isEmpty()) {
       gaps = gaps.isEmpty() ? new ArrayList<>() : gaps;
       gaps.addAll(answers.gaps());
+      answers.gaps().forEach(gap -> firstGapEpoch = Math.min(firstGapEpoch, gap.from()));
       gapsByPlace = null;
     }
     note(answers.coverage());
@@ -179,6 +183,7 @@ public class AskedBatch implements Peers.Listener {
   @Override
   public void voided() {
     gaps = List.of();
+    firstGapEpoch = Long.MAX_VALUE;
     gapsByPlace = null;
     newest = null;
     note(Coverage.NOTHING);
@@ -254,7 +259,7 @@ public class AskedBatch implements Peers.Listener {
   }
 
   private int copyEvents(Facts facts, int slot, Query.Events query, int row, long from, long to) {
-    int walked = gaps.isEmpty() ? 0 : copyGaps(facts, slot, row, from, to);
+    int walked = gaps.isEmpty() || to < firstGapEpoch ? 0 : copyGaps(facts, slot, row, from, to);
     for (int at = newestOf(row); at != NONE; at = kept.earlier(at), walked++) {
       long epoch = kept.rows.epoch(at);
       if (epoch >= from && epoch <= to) {

@@ -1,7 +1,10 @@
 package obligo.engine.session;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import obligo.engine.parallel.Parallelism;
 import obligo.model.Layout;
 import obligo.protocol.Answers;
 import obligo.protocol.Coverage;
@@ -144,14 +147,18 @@ final class Pacing {
   }
 
   /** Writes the frames whose turn with a hub has come, and returns when the next does. */
-  long releaseTurns(long nowMs) {
-    return turns.release(
-        nowMs,
-        hub -> {
-          if (sessions.apply(hub).release()) {
-            turns.sendBy(hub, nowMs + CANCEL_WAIT_MS);
-          }
-          transport.sendBy(hub, nowMs);
-        });
+  long releaseTurns(long nowMs, Parallelism parallelism) {
+    List<Session> due = new ArrayList<>(0);
+    turns.release(nowMs, hub -> due.add(sessions.apply(hub)));
+    if (parallelism.isOn()) {
+      parallelism.forEach(due, Session::deferredRows, Session::writeDeferred);
+    }
+    for (Session session : due) {
+      if (session.release()) {
+        turns.sendBy(session.peer, nowMs + CANCEL_WAIT_MS);
+      }
+      transport.sendBy(session.peer, nowMs);
+    }
+    return turns.nextMs();
   }
 }

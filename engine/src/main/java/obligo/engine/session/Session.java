@@ -115,7 +115,9 @@ final class Session {
       write(batch);
     } else {
       unasked.add(batch);
-      withUnasked.set(peer);
+      synchronized (withUnasked) {
+        withUnasked.set(peer);
+      }
     }
   }
 
@@ -182,11 +184,20 @@ final class Session {
     voidedRowsATurn = Math.max(LEAST_VOIDED_ROWS, Math.ceilDiv(rows, TURNS_TO_ASK_AGAIN));
   }
 
-  /** Writes what has waited for a turn. True if more waits for the next. */
-  boolean release() {
+  long deferredRows() {
+    return deferredRows;
+  }
+
+  /** The costly part of {@link #release}, which several sessions can do at once. */
+  void writeDeferred() {
     deferred.forEach(writing -> writing.accept(this));
     deferred.clear();
     deferredRows = 0;
+  }
+
+  /** Writes what has waited for a turn. True if more waits for the next. */
+  boolean release() {
+    writeDeferred();
     for (long rows = 0; rows < voidedRowsATurn && !voided.isEmpty(); ) {
       OutgoingBatch batch = voided.removeLast();
       rows += batch.isCancelled ? 0 : batch.obligations.size();

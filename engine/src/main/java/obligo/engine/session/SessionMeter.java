@@ -5,7 +5,8 @@ import obligo.protocol.Obligations;
 
 /**
  * Hears of what a monitor exchanges with other monitors, and not with itself. It must keep no
- * batch. Only {@link #wroteObligations} may be called by several of the monitor's workers at once.
+ * batch. Only {@link #wroteObligations} and {@link #wroteAnswer} may be called by several of the
+ * monitor's workers at once.
  */
 public interface SessionMeter {
   SessionMeter NONE = new SessionMeter() {};

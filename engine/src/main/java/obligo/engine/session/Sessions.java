@@ -38,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  * One monitor's sessions with all participants. That with itself goes through a queue, with no
  * codec. In each step, call {@link #deliver}, do the work, and call {@link #flush}.
  *
- * <p>At a busy node or hub, workers decode messages and encode obligations, each for sessions of
- * its own.
+ * <p>At a busy node or hub, workers decode messages and encode obligations and what has waited for
+ * a turn, each for sessions of its own.
  */
 public final class Sessions implements Peers {
   /** The monitor that the sessions serve. */
@@ -256,7 +256,7 @@ public final class Sessions implements Peers {
 
   /** Sends what is due, and returns when to take the next step. */
   public long flush() {
-    long turnMs = pacing.releaseTurns(nowMs);
+    long turnMs = pacing.releaseTurns(nowMs, parallelism);
     if (parallelism.isOn()) {
       writeAsksAtOnce();
     }
@@ -276,7 +276,7 @@ public final class Sessions implements Peers {
   /** Notes that this node has dealt with all epochs before one, which may give it its turn. */
   public void reach(long epoch) {
     turns.reach(epoch, nowMs, node -> transport.sendBy(node, nowMs));
-    var _ = pacing.releaseTurns(nowMs);
+    var _ = pacing.releaseTurns(nowMs, parallelism);
   }
 
   /** From a version with a rule that no event triggers, hubs must hear at once of ended epochs. */

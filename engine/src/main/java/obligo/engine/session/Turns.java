@@ -131,8 +131,8 @@ public final class Turns {
     }
   }
 
-  /** Gives each hub whose frames are to leave now, and returns when to call again. */
-  long release(long nowMs, IntConsumer hubs) {
+  /** Gives each hub whose frames are to leave now. */
+  void release(long nowMs, IntConsumer hubs) {
     if (nextMs <= nowMs) {
       for (int hub : dueMs.keySet().toIntArray()) {
         if (dueMs.get(hub) <= nowMs) {
@@ -142,6 +142,10 @@ public final class Turns {
       }
       nextMs = dueMs.values().longStream().min().orElse(NEVER);
     }
+  }
+
+  /** When to {@link #release} again. */
+  long nextMs() {
     return nextMs;
   }
 }

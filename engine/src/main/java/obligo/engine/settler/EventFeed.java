@@ -1,6 +1,7 @@
 package obligo.engine.settler;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import obligo.model.Prefetch;
 import obligo.planner.Values;
 import obligo.protocol.Feed;
 import obligo.protocol.Matches;
@@ -34,7 +35,13 @@ final class EventFeed extends OpenBatch {
     Matches matches = matches();
     matches.setUnordered();
     matches.reserve(groups.size());
+    int[] bunch = new int[segment.isOnDisk() ? Prefetch.BUNCH : 0];
     for (int at = 0; at < groups.size(); at++) {
+      if (at % Prefetch.BUNCH == 0) {
+        int count = Math.min(bunch.length, groups.size() - at);
+        groups.getElements(at, bunch, 0, count);
+        segment.prefetchRows(bunch, count);
+      }
       int group = groups.getInt(at);
       matches.addFed(
           segment.high(group),

@@ -47,7 +47,7 @@ final class Segment {
   static final int WIDTH = 8;
 
   private static final int EPOCH_BITS = 12;
-  private static final int MOST_STRIPE_BITS = 5;
+  private static final int MOST_STRIPE_BITS = 7;
 
   /** A segment has one stripe for each so many rows. */
   private static final int ROWS_A_STRIPE = 64;
@@ -393,22 +393,39 @@ final class Segment {
   /** The groups of an index from one row until another that are a feed's, in their order. */
   IntArrayList groupsOf(int index, Feed feed, int first, int end) {
     var groups = new IntArrayList();
-    for (long stripe = 0; hasIndex(index) && stripe < 1 << stripeBits; stripe++) {
-      long least = stripe << 1 << (Long.SIZE - 1 - stripeBits);
-      if (!feed.hasAnyOf(least, least | -1L >>> stripeBits)) {
-        continue;
-      }
-      int chain = index << stripeBits | (int) stripe;
-      int group = (saved == null ? newestOfIndex[chain] : saved.newestOfIndex(chain)) - 1;
-      while (group >= first) {
+    IntArrayList heads = newestOfStripes(index, feed, first);
+    int[] cursors = heads.elements();
+    // The stripes are walked side by side, so that their reads wait for memory together.
+    for (int count = heads.size(), left; count > 0; count = left) {
+      prefetchRows(cursors, count);
+      left = 0;
+      for (int i = 0; i < count; i++) {
+        int group = cursors[i];
         if (group < end && feed.has(high(group))) {
           groups.add(group);
         }
-        group = saved == null ? earlierOfIndex[group] : saved.earlierOfIndex(group);
+        cursors[left] = saved == null ? earlierOfIndex[group] : saved.earlierOfIndex(group);
+        left += cursors[left] >= first ? 1 : 0;
       }
     }
     Arrays.sort(groups.elements(), 0, groups.size());
     return groups;
+  }
+
+  /** The newest group of each of a feed's stripes that has any from this row on. */
+  private IntArrayList newestOfStripes(int index, Feed feed, int first) {
+    var heads = new IntArrayList();
+    for (long stripe = 0; hasIndex(index) && stripe < 1 << stripeBits; stripe++) {
+      long least = stripe << 1 << (Long.SIZE - 1 - stripeBits);
+      if (feed.hasAnyOf(least, least | -1L >>> stripeBits)) {
+        int chain = index << stripeBits | (int) stripe;
+        int group = (saved == null ? newestOfIndex[chain] : saved.newestOfIndex(chain)) - 1;
+        if (group >= first) {
+          heads.add(group);
+        }
+      }
+    }
+    return heads;
   }
 
   /** The next group of a chain, or -1. */

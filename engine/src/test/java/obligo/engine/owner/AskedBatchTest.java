@@ -7,14 +7,18 @@ import java.util.Map;
 import obligo.language.Rules;
 import obligo.logic.Evaluator;
 import obligo.logic.Facts;
+import obligo.logic.Forecast;
 import obligo.model.Event;
 import obligo.model.Topology;
+import obligo.model.Verdict;
 import obligo.planner.Lookup;
 import obligo.planner.Plan;
 import obligo.planner.RulePlan;
 import obligo.planner.Values;
 import obligo.protocol.Answers;
 import obligo.protocol.Coverage;
+import obligo.protocol.Gap;
+import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
 import obligo.protocol.Question;
 import org.junit.jupiter.api.Test;
@@ -55,6 +59,16 @@ class AskedBatchTest {
     assertThat(rule.lookups().getFirst().waitsForAllNodesAlike()).isTrue();
   }
 
+  @Test
+  void aGapCountsFromAWindowsLastEpochOnThoughALaterOneIsToldAfterIt() {
+    RulePlan rule = planOf("once[0,5] pay(id == t.id) at all");
+    var later = new Gap(OWN, EPOCH + 1, EPOCH + 9);
+
+    assertThat(forecast(rule, List.of(later)).verdict()).isEqualTo(Verdict.BROKEN);
+    assertThat(forecast(rule, List.of(new Gap(OTHER, EPOCH, EPOCH), later)).verdict())
+        .isEqualTo(Verdict.UNDECIDED);
+  }
+
   private static Coverage.Late late(int node, long through) {
     return new Coverage.Late(node, through);
   }
@@ -65,15 +79,20 @@ class AskedBatchTest {
   }
 
   private static boolean isProved(RulePlan rule, Coverage.Late... late) {
+    return forecast(rule, List.of(), late).isProved();
+  }
+
+  private static Forecast forecast(RulePlan rule, List<Gap> gaps, Coverage.Late... late) {
     Lookup lookup = rule.lookups().getFirst();
     long from = EPOCH + lookup.first();
     var obligations = new Obligations(new int[] {0, 1, 2});
     obligations.add(new Question(lookup.name(), lookup.need()), 3, 4, Values.NONE, from, EPOCH);
     var batch = new AskedBatch(obligations, new KeptMatches());
+    gaps.forEach(gap -> batch.answered(new Answers(new Matches(), List.of(gap), Coverage.NOTHING)));
     batch.answered(Answers.silence(new Coverage(EPOCH, List.of(late))));
     var facts = new Facts();
     rule.begin(facts, new Event(0, new long[] {1}, Event.NO_TEXTS), OWN, EPOCH, 1);
     var _ = batch.copyTo(facts, 0, lookup, 0, from, EPOCH);
-    return new Evaluator().forecast(rule.formula(), EPOCH, facts).isProved();
+    return new Evaluator().forecast(rule.formula(), EPOCH, facts);
   }
 }

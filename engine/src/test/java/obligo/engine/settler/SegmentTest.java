@@ -24,7 +24,7 @@ class SegmentTest {
     int first = segment.firstRowFrom(1);
     int end = segment.firstRowFrom(EPOCHS - 1);
 
-    for (int partitions : List.of(1, 2, 3, 7, 16, 32, 33, 100)) {
+    for (int partitions : List.of(1, 2, 3, 7, 16, 32, 33, 100, 129)) {
       for (int partition = 0; partition < partitions; partition++) {
         var feed = new Feed(List.of(), partition, partitions);
         for (int index : List.of(0, 1, 2, 5, 6)) {
@@ -45,7 +45,7 @@ class SegmentTest {
     var segment = new Segment(0, rows);
     for (int epoch = 0; epoch < EPOCHS; epoch++) {
       for (int position = 0; position < rows / EPOCHS; position++) {
-        long atAnEdge = (random.nextLong() << -5) - random.nextInt(2);
+        long atAnEdge = (random.nextLong() << -random.nextInt(1, 8)) - random.nextInt(2);
         long high = position % 2 == 0 ? atAnEdge : random.nextLong();
         segment.add(high, 0, INDEXES[random.nextInt(INDEXES.length)], position, null);
       }
