@@ -59,6 +59,24 @@ A segment is now written ahead as soon as the index is three quarters full, or t
 **Why it goes to the disk at all.** The index has a tenth of the heap's limit of 8 GiB, whatever the machine has free. It could borrow the room that states leave unused, and would then hold all that these nodes need.
 We did not try that: the collector takes 0.2 of a core to mark what is there now, which is as much as the writing.
 
+## The busiest node of `random`
+
+With seed 91006, one node has 92,000 events a second and about 20 million instances in 64 s. It was 70 s late. A model read its profiles, of 12 s each. Neither cores nor the window's round trips seem to be its limit, but the part of a step that one thread does.
+
+- **Under load its settler was behind,** and the monitor's thread ran or waited for a core for 0.91 of the time. Walking the index for the routers' feeds took 40% of that thread, and encoding the answers 25%.
+  An owner has half a budget and one slab while its settler is behind. So it got a tenth of a core, where its instances need about one.
+- **After the load** the owner's own task and the taking of frames filled the step. A fifth of that compared each row, or each place, with the closes of a whole group, which lay long after most windows.
+
+| change | measured by | before | after |
+| --- | --- | --- | --- |
+| A feed walks its stripes side by side, and a segment has up to 128. A single chain had waited for memory at each row | six segments of a million rows, with six indexes and 16 routers, in ns a key: in a mapped file; in the heap | 252; 160 | 93; 61 |
+| It fetches a bunch of rows from the disk before it reads them | the same, in ns a key | 93 | 71 |
+| Workers encode what has waited for a turn, each for routers of its own | not measured. At most the 25% above | | |
+| A window that ends before a batch's first gap does not sort the gaps | not measured. At most 6% of the step after the load | | |
+
+Each figure is from one run on a busy machine, and none is from full size. A large segment takes 384 bytes more for each index, and a feed tests 128 stripes in each epoch where it tested 32.
+We left the owner's share alone, since [a larger one had buried the settlers](a-node-on-several-cores.md). Still serial after the load are evaluations (20% of the step), declaring (11%) and coding records (8%).
+
 ## What gave nothing
 
 - **The compiler's usual inlining, and the parallel collector:** 6.4 to 7.0 µs in all four combinations.

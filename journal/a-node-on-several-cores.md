@@ -44,7 +44,7 @@ So a lane does wait for the others, at the end of each group of tasks. That is t
 | the owner | beside the settler | the producer, the pending set, the plans, the late events. What it asks and cancels waits in `HeldCalls` |
 | within that, sifting | one task a `Shard` | the shard's inbox and slabs. Verdicts, hand-overs and cancellations wait in `Effects` |
 | within that, filling | up to four slabs, each of another shard | that slab, and the shard's opener |
-| encoding obligations | up to one task a session | its `Channel` and its waiting batches |
+| encoding obligations, and what has waited for a turn | up to one task a session | its `Channel` and its waiting batches |
 | records, and packets | | |
 
 - **Slabs are as large as they were.** A step already opened at most 8,192 instances, and a busy one now opens four such slabs. So batches are the same, and a hot key is shared as widely as before.

@@ -86,7 +86,7 @@ class ParallelStepsTest {
 
   /** A task that read what another writes would see it at one time here, and at another there. */
   @ParameterizedTest
-  @EnumSource(names = {"DECLARING", "HARSH_CHANGING", "SITES"})
+  @EnumSource(names = {"DECLARING", "HARSH_CHANGING", "SITES", "LANES"})
   void underFaultsAndChangesOfRulesThreadsLogTheSameAtTheSameTimes(Mode mode) {
     var threads = new Threads(0);
     for (int i = 0; i < Integer.getInteger("parallel.seeds", 1); i++) {
