@@ -22,6 +22,7 @@ The simulator hid most of this, since it did not count members, legs or gaps as 
 | `Flow`, `OldestAsked` | Keys stay until the latest owner has come to them. While an owner is late, they may take half of the room that batches do not need. A feed is not judged while its searches are queued or late. |
 | `Flows` | When room is short, the oldest keys of all flows go first. The largest flow used to, and that could be a state's present keys. |
 | `PastFeeds`, `Pass` | A late search that is older than the kept keys waits for a feed with a last epoch. The earliest go first, a pass is as long as fits and has been paid for, and it stays for its owners' next searches. Late means [behind most members](bugs/passes-waited-for-a-ledger-that-sealed-ahead.md). |
+| `Rendezvous.windUp` | A router that lanes have replaced stops taking feeds as soon as its owners have left. Each member stops once it has passed the last window, and those rows do not count toward more lanes. |
 | `Admission` | [A full router](bugs/a-full-router-starves-new-questions.md) takes guests. |
 
 ## What each change gains
@@ -53,12 +54,27 @@ For the feeds, one of four hubs with 60 nodes was paused for 40 s. The figures a
 
 The last row but one has the shares of a heap of about 3 GiB at full size. A forwarded row is priced at two fed ones here, and costs more like four.
 
+To keep feeds while new batches queue, and not only a backlog, took the rows that a router forwards from 1.2 for each that it routes to 0.35. That was with 120 nodes, and hubs that had a fifth of their time. Their whole work fell by only 1%.
+
+## At full size
+
+These are single runs of `random` 91006, on 320 cores. Each has the changes of the owners and members of its time too.
+
+| Routers | Verdicts of 247 million | The lanes' time |
+| --- | --- | --- |
+| sharing out time | 78 million, 185 s after the start | 55% forwarding, and later 27% trimming states |
+| with the first passes | 85 million | 65% decoding feeds |
+| keeping keys for the latest owner | all but 147,000 of the busiest node's machine. The typical one took 26 s | half for feeds. Former routers were still fed, since one member was behind |
+
+`windUp` came after the last of these. So did a prefetch before spelt keys are remembered, which had taken a tenth of the lanes' time. Neither has been measured by itself.
+
 ## What failed
 
 - **The first passes thrashed at full size.** We reasoned that a pass needs no room, since its searches are in place first. But an owner asks only 22 epochs at a time, and their windows span 130. So each slice of each cluster of owners had its own pass, and lanes spent 65% of their time decoding feeds. The small tests had one owner, and missed it.
 - **A bounded feed lost its partition.** Keys of short windows are sent as prefixes, and a feed's key is its partition. Members fed all keys, which gave right answers at four times the cost. `CrowdTest` guards that.
 - **A feed that was kept for 30 s after any sign of lateness** kept the routers of former lanes fed for that long, just when the hub could least afford it. It is now kept while the signs last.
 - **A debt for a pass that had not paid** sent a quarter of a backlog to every member. Only what a state must first tell of its keys now counts against the next.
+- **Fewer rounds while most batches are overdue.** With rests of 100 and 250 ms, overloaded hubs drained in 38.6 and 40.5 s, against 37.5. Their rounds are rare already.
 
 ## What was not built
 

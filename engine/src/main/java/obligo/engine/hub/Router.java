@@ -25,6 +25,9 @@ public final class Router implements Answerer {
   /** Owners that still ask a superseded router do so at least this often. */
   private static final int UNASKED_MS = 600;
 
+  /** A healthy router keeps no new batch waiting for so long. */
+  private static final int SLOW_MS = 300;
+
   /** A batch whose windows all began so long ago is of a backlog, or of a state store. */
   private static final int OLD_EPOCHS = 64;
 
@@ -53,6 +56,10 @@ public final class Router implements Answerer {
   private int leftInRound;
 
   private long routingSinceMs;
+
+  /** Until then it counts as behind, since new batches have had to wait. */
+  private long slowUntilMs = Long.MIN_VALUE;
+
   private long stepMs;
   private boolean isSuperseded;
 
@@ -127,6 +134,10 @@ public final class Router implements Answerer {
             ? Long.MAX_VALUE
             : Math.min(arrivedAtMs, nowMs);
     stepMs = nowMs;
+    if (Math.min(arrivedAtMs, leftInRound > 0 ? routingSinceMs : Long.MAX_VALUE)
+        <= nowMs - SLOW_MS) {
+      slowUntilMs = nowMs + LONGEST_ROUTING_MS;
+    }
     share.beginStep(nowMs, budget);
     if (!agenda.isAnswering()) {
       flows.serveWaiting(nowMs);
@@ -210,7 +221,9 @@ public final class Router implements Answerer {
         && backlog.isEmpty()) {
       flows.retire();
     }
-    boolean isQueued = backlog.bytes() > RoutedBatch.ROW_BYTES * share.work() / PARTS_OF_A_STEP;
+    boolean isQueued =
+        stepMs < slowUntilMs
+            || backlog.bytes() > RoutedBatch.ROW_BYTES * share.work() / PARTS_OF_A_STEP;
     long free = limits.batchBytes() - agenda.batchBytes() - arrivals.bytes() - backlog.bytes();
     flows.tend(limits.fedBytes(), Math.clamp(free, 0, limits.lentBytes()), isQueued, stepMs);
   }

@@ -182,6 +182,24 @@ class LateSearchesTest {
     assertThat(cluster.rowsAsked).isEqualTo(rowsAsked);
   }
 
+  /** Its steps are 400 ms apart, so its owners' windows let only a few rows through. */
+  @Test
+  void soTheyAreWhileNewBatchesWaitForTheRouter() {
+    run(100, EVENTS);
+
+    for (int step = 0; step < 25; step++) {
+      IntStream.range(0, 4).forEach(_ -> saveNext());
+      letMembersAnswer();
+      ask(EVENTS, present, 1, /* isOverdue= */ false);
+      nowMs += 400;
+      var _ = router.step(nowMs, BUDGET);
+      assertThat(cluster.openFeeds()).isEqualTo(MEMBERS);
+    }
+    run(WINDOW + 1);
+
+    assertThat(asked).allMatch(CheckedBatch::hasEnded);
+  }
+
   @Test
   void aSupersededRouterIsFedNoLongerThanItsWindowsLastThoughAMemberIsLate() {
     run(50, EVENTS);
