@@ -52,7 +52,7 @@ class FullRouterTest {
     cluster.virtual.runFor(60_000);
     cluster.idle(200, 0, 1, 2);
 
-    assertThat(answers).as("answers with matches").isGreaterThan(EPOCHS);
     assertThat(cluster.verdictsOf("future")).hasSize(EPOCHS * REQUESTS).containsOnly(Verdict.MET);
+    assertThat(answers).as("answers with matches").isGreaterThan(EPOCHS);
   }
 }
