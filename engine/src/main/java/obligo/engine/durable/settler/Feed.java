@@ -317,7 +317,8 @@ public final class Feed {
   public boolean limitSearches() {
     if (searches.stream().mapToLong(PastSearch::found).sum() > (long) MOST_PIECES_SEARCHED * piece
         && searches.getFirst().first().next().isBefore(searches.getLast().end())) {
-      rowsAtOnce = Math.ceilDiv(rowsSearched(), 4);
+      // A search takes the rest of its last instance along, and so may be larger than was allowed.
+      rowsAtOnce = Math.ceilDiv(Math.min(rowsAtOnce, rowsSearched()), 4);
       putSearchesBack();
       return true;
     }
