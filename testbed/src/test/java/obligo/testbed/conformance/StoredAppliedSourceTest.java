@@ -58,7 +58,12 @@ class StoredAppliedSourceTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"level-10/applied-source", "level-11/applied-source", "level-12/applied-source"})
+      strings = {
+        "level-10/applied-source",
+        "level-11/applied-source",
+        "level-12/applied-source",
+        "level-13/applied-source"
+      })
   void theChangedSettingsStillHold(String sample) throws Exception {
     try (var cluster = SampledCluster.ofSample(sample, root)) {
       cluster.reopen();

@@ -90,7 +90,9 @@ class StoredChangesTest {
     "level-11/grown, false",
     "level-11/grown, true",
     "level-12/grown, false",
-    "level-12/grown, true"
+    "level-12/grown, true",
+    "level-13/grown, false",
+    "level-13/grown, true"
   })
   @TakesMinutes
   void storedStepsGoOnWithAnAddedFieldAndNode(String sample, boolean fromBackup) throws Exception {
@@ -165,7 +167,8 @@ class StoredChangesTest {
         "level-9/lost-site",
         "level-10/lost-site",
         "level-11/lost-site",
-        "level-12/lost-site"
+        "level-12/lost-site",
+        "level-13/lost-site"
       })
   @TakesMinutes
   void theOtherSitesGoOnWithoutALostOne(String sample) throws Exception {
@@ -199,7 +202,8 @@ class StoredChangesTest {
         "level-9/lost-site",
         "level-10/lost-site",
         "level-11/lost-site",
-        "level-12/lost-site"
+        "level-12/lost-site",
+        "level-13/lost-site"
       })
   @TakesMinutes
   void aBackupFromBeforeTheLossBringsEverySiteBack(String sample) throws Exception {

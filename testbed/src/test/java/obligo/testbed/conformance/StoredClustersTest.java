@@ -62,7 +62,9 @@ class StoredClustersTest {
     "level-11/replicated, replicated",
     "level-11/stored, replicated",
     "level-12/replicated, replicated",
-    "level-12/stored, replicated"
+    "level-12/stored, replicated",
+    "level-13/replicated, replicated",
+    "level-13/stored, replicated"
   })
   @TakesMinutes
   void aClusterThatAReleaseWroteGoesOnToTheRightVerdicts(String name, String journal)

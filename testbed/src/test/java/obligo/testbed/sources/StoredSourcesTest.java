@@ -91,7 +91,8 @@ class StoredSourcesTest {
         "level-9/sources",
         "level-10/sources",
         "level-11/sources",
-        "level-12/sources"
+        "level-12/sources",
+        "level-13/sources"
       })
   void sourcesAndASinkGoOnFromWhereAReleaseLeftThem(String sample, @TempDir Path kafka)
       throws Exception {
