@@ -137,8 +137,9 @@ final class OutgoingBatch {
     all.add(this);
   }
 
+  /** The listener of another batch may just have cancelled this one, on hearing the same. */
   void noteRestart() {
-    if (isOfAHub) {
+    if (isOfAHub && !isCancelled) {
       forgetAnswers();
     }
   }
@@ -235,7 +236,10 @@ final class OutgoingBatch {
       if (followers != null) {
         followers.setThrough(place, through);
       }
-      listener.answered(covered);
+      // Its listener may have cancelled it on hearing that the earlier answers are void.
+      if (!isCancelled) {
+        listener.answered(covered);
+      }
     }
   }
 }

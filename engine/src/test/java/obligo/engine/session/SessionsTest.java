@@ -83,6 +83,28 @@ class SessionsTest {
     assertThat(heard).containsExactly("through 7", "voided", "through 3");
   }
 
+  /** An owner's window would wait for such a batch's receipt for ever. */
+  @Test
+  void aBatchThatIsCancelledWhileOthersAreVoidedHearsNothingMore() {
+    List<Peers.Inquiry> both = new ArrayList<>();
+    for (int batch = 0; batch < 2; batch++) {
+      var listener =
+          new Recorder() {
+            @Override
+            public void voided() {
+              super.voided();
+              both.forEach(Peers.Inquiry::cancel);
+            }
+          };
+      both.add(parties.getFirst().sessions.ask(HUB, batchOf(1), listener));
+    }
+    run();
+
+    restart(HUB);
+
+    assertThat(heard).containsExactly("voided");
+  }
+
   @Test
   void aHubsThinFlowGoesThroughItsNodesOwnHub() {
     forward(2);
@@ -507,7 +529,7 @@ class SessionsTest {
     }
   }
 
-  private final class Recorder implements Peers.Listener {
+  private class Recorder implements Peers.Listener {
     @Override
     public void answered(Answers answers) {
       for (int row = 0; row < answers.matches().size(); row++) {
