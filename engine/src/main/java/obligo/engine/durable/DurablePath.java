@@ -378,8 +378,9 @@ public final class DurablePath implements Handover {
         isHeapShort
             ? context.journal().next() - Math.min(age, AGE_IN_A_SHORTAGE)
             : endOfTheRun(declared - age - lag);
-    // No other path has the instances that were put back after a loss.
+    // No other path has the instances that were put back after a loss, or were in a lost store.
     end = Math.max(end, producer.shelved().lostVerdicts().cut());
+    end = Math.max(end, producer.shelved().end());
     return areAllOld ? declared : Math.min(declared, end);
   }
 

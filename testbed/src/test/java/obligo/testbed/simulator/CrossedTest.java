@@ -46,6 +46,11 @@ class CrossedTest {
     assertThat(run(7740048).violations()).isEmpty();
   }
 
+  @Test
+  void youngInstancesOfALostStoreAreAskedAgainWhileTheLedgersPause() {
+    assertThat(run(76_201_982).violations()).isEmpty();
+  }
+
   private static Run.Result run(long seed) {
     return Simulation.run(seed, Mode.CROSSED);
   }
