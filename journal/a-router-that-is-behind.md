@@ -62,11 +62,14 @@ These are single runs of `random` 91006, on 320 cores. Each has the changes of t
 
 | Routers | Verdicts of 247 million | The lanes' time |
 | --- | --- | --- |
-| sharing out time | 78 million, 185 s after the start | 55% forwarding, and later 27% trimming states |
+| sharing out time | 78 million, when the drivers gave up | 55% forwarding, and later 27% trimming states |
 | with the first passes | 85 million | 65% decoding feeds |
-| keeping keys for the latest owner | all but 147,000 of the busiest node's machine. The typical one took 26 s | half for feeds. Former routers were still fed, since one member was behind |
+| keeping keys for the latest owner | all but 147,000, when one driver gave up. The typical one took 26 s | half for feeds. Former routers were still fed, since one member was behind |
+| with `windUp` | all, and all right, 78 s after the load's end. The typical one took 47 s | one lane, whose router ran for 0.56 of a core and waited for 0.28. Three fifths of it was answering, half of that lists of late members |
 
-`windUp` came after the last of these. So did a prefetch before spelt keys are remembered, which had taken a tenth of the lanes' time. Neither has been measured by itself.
+The last run had worse machines, with 21 changes of leader against 7, so it does not show what `windUp` gains in time. Bytes fell from 65 to 44 an event. A prefetch before spelt keys are remembered came with it, and took that from 6 to 10% of the lanes' time to under 6%.
+
+**The target of 15 s is missed.** Hubs do about half of what this workload needs, on machines where their threads wait for a core about as long as they run. A lane that is held back by its owners' windows also stays below the rate of rows that would give it a second one.
 
 ## What failed
 
@@ -78,6 +81,6 @@ These are single runs of `random` 91006, on 320 cores. Each has the changes of t
 
 ## What was not built
 
-- **One coverage for all batches, told once to each owner.** In a healthy run with 400 nodes, three of four visits send an answer, most batches are due in every epoch, and many have a match. So a watermark could spare at most about half of a part that is a third of a router's time. It would need a coverage that names early nodes too, which is also what [many laggards](bugs/laggards-delayed-other-rules.md#still-open) lack.
+- **One coverage for all batches, told once to each owner.** In a healthy run with 400 nodes, three of four visits send an answer, most batches are due in every epoch, and many have a match. So when healthy, a watermark could spare at most about half of a part that is a third of a router's time. It would need a coverage that names early nodes too, which is also what [many laggards](bugs/laggards-delayed-other-rules.md#still-open) lack.
 - **A pass that slides.** With room for less than one window of keys, each slice is still fed its whole window: the last row above. A pass that fed only as far as owners have asked would need room for the look-back alone.
 - **A cheaper healthy row.** With 150,000 events a second for a hub, over half of its time is in sessions and codecs, and no method has a tenth. Two rows in five read fields, and so cost a question to a member.
