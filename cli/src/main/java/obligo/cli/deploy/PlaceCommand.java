@@ -12,6 +12,7 @@ import obligo.cli.Subcommand;
 import obligo.cli.UsersFolder;
 import obligo.cli.cluster.DataFolder;
 import obligo.cli.traffic.SampleRates;
+import obligo.cli.traffic.SampleSearches;
 import obligo.cli.traffic.SiteTraffic;
 import obligo.formats.PrivateFiles;
 import obligo.language.WorkloadFolder;
@@ -113,7 +114,11 @@ public final class PlaceCommand implements Subcommand {
             Placement.plan(
                 DataFolder.WORKLOAD,
                 Placement.spread(
-                    topology.nodes(), node -> rates.getOrDefault(node, 0.0), parsed, partitions),
+                    topology.nodes(),
+                    node -> rates.getOrDefault(node, 0.0),
+                    SampleSearches.shareIn(workload),
+                    parsed,
+                    partitions),
                 all,
                 partitions,
                 options

@@ -14,7 +14,6 @@ import java.util.stream.LongStream;
 import obligo.engine.owner.InstanceRoom;
 import obligo.engine.owner.Waits;
 import obligo.engine.rules.Plans;
-import obligo.language.Place;
 import obligo.language.Trigger;
 import obligo.model.Batch;
 import obligo.model.Epochs;
@@ -68,14 +67,9 @@ final class WaitingSearches {
         plans.rulebook().inForceAt(epoch).number(),
         version ->
             plans.version(version).rules().stream()
-                .filter(WaitingSearches::searches)
+                .filter(Plans::searchesAGroup)
                 .mapToInt(RulePlan::number)
                 .collect(BitSet::new, BitSet::set, BitSet::or));
-  }
-
-  private static boolean searches(RulePlan rule) {
-    return Plans.allLookups(rule)
-        .anyMatch(each -> each.place() instanceof Place.Named group && group.members().size() > 1);
   }
 
   boolean isEmpty() {

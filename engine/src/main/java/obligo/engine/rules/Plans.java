@@ -13,6 +13,7 @@ import obligo.control.Proposal;
 import obligo.language.Abandonments;
 import obligo.language.Amendment;
 import obligo.language.LookBacks;
+import obligo.language.Place;
 import obligo.language.Rulebook;
 import obligo.language.Shortfalls;
 import obligo.language.Trigger;
@@ -234,5 +235,11 @@ public final class Plans {
   /** Those of its later steps too. */
   public static Stream<Lookup> allLookups(RulePlan rule) {
     return Stream.concat(rule.lookups().stream(), rule.steps().templates().stream());
+  }
+
+  /** Whether a rule asks about a group of several nodes, which hubs' routers answer. */
+  public static boolean searchesAGroup(RulePlan rule) {
+    return allLookups(rule)
+        .anyMatch(each -> each.place() instanceof Place.Named group && group.members().size() > 1);
   }
 }

@@ -55,7 +55,14 @@ public final class Placement {
   /** The room kept for a partition's leader, as a share of what the partition's nodes cost. */
   private static final double HUB_SHARE = 0.12;
 
-  /** The same for a log process that leads no partition until another fails. */
+  /**
+   * What that grows by if every event begins a search of a group, and the most that it comes to.
+   */
+  private static final double SEARCHING_SHARE = 0.5;
+
+  private static final double LARGEST_HUB_SHARE = 0.35;
+
+  /** The room for a log process that leads no partition until another fails. */
   private static final double FOLLOWER_SHARE = 0.045;
 
   /** A node, the machine that its ledger sends to, and its rate, which is 0 if it is not known. */
@@ -101,15 +108,28 @@ public final class Placement {
         USUAL_PARTITIONS);
   }
 
-  /**
-   * Deals nodes out from the busiest down, first over the sites and then over each site's machines.
-   * Room is kept for the log's processes.
-   */
+  /** The same as the next, where few events begin searches of groups. */
   public static List<Home> spread(
       List<String> nodes,
       ToDoubleFunction<String> eventsPerSecond,
       List<Machine> machines,
       int wantedPartitions) {
+    return spread(nodes, eventsPerSecond, 0, machines, wantedPartitions);
+  }
+
+  /**
+   * Deals nodes out from the busiest down, first over the sites and then over each site's machines.
+   * Room is kept for the log's processes.
+   *
+   * @param searching the share of events that begin a search of a group, which is work for hubs
+   */
+  public static List<Home> spread(
+      List<String> nodes,
+      ToDoubleFunction<String> eventsPerSecond,
+      double searching,
+      List<Machine> machines,
+      int wantedPartitions) {
+    double hubShare = Math.min(LARGEST_HUB_SHARE, HUB_SHARE + SEARCHING_SHARE * searching);
     ToDoubleFunction<String> cost = node -> cost(eventsPerSecond.applyAsDouble(node));
     List<String> order = nodes.stream().sorted(comparingDouble(cost).reversed()).toList();
     Map<String, List<Machine>> sites =
@@ -132,7 +152,8 @@ public final class Placement {
               deal(
                   costs,
                   here.size(),
-                  partitionsFor(ofSite.size(), nodes.size(), members.size(), wantedPartitions));
+                  partitionsFor(ofSite.size(), nodes.size(), members.size(), wantedPartitions),
+                  hubShare);
           for (int i = 0; i < chosen.length; i++) {
             String node = ofSite.get(i);
             homes.put(
@@ -143,7 +164,7 @@ public final class Placement {
   }
 
   /** Gives each node of a site, in turn, the number of the machine with the least load. */
-  private static int[] deal(double[] costs, int machines, int partitions) {
+  private static int[] deal(double[] costs, int machines, int partitions, double hubShare) {
     if (machines <= Address.REPLICAS) {
       // Every machine holds every journal, so each needs as many processes to hold them in.
       return IntStream.range(0, costs.length).map(node -> node % machines).toArray();
@@ -152,7 +173,7 @@ public final class Placement {
     double[] load = new double[machines];
     int logs = logProcesses(partitions, machines, machines);
     for (int replica = 0; replica < Address.REPLICAS * partitions; replica++) {
-      load[replica % logs] += (replica < partitions ? HUB_SHARE : FOLLOWER_SHARE) * partitionCost;
+      load[replica % logs] += (replica < partitions ? hubShare : FOLLOWER_SHARE) * partitionCost;
     }
     int[] chosen = new int[costs.length];
     for (int node = 0; node < costs.length; node++) {

@@ -167,6 +167,26 @@ class PlacementTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"0,false", "0.5,true", "1,true"})
+  void hubsOfFortyMachinesHaveTheirsToThemselvesIfManyEventsSearchGroups(
+      double searching, boolean areAlone) {
+    List<Machine> machines =
+        IntStream.range(0, 40)
+            .mapToObj(it -> new Machine("m" + it, "site" + it / 10, "host" + it))
+            .toList();
+    List<String> nodes = IntStream.range(0, 400).mapToObj(it -> "n" + it).toList();
+    var homes =
+        Placement.spread(nodes, _ -> 5_000, searching, machines, Placement.USUAL_PARTITIONS);
+
+    Deployment placed = Placement.plan(".", homes, machines, Settings.DEFAULT, PortPlan.counting());
+
+    assertThat(placed.partitions())
+        .extracting(partition -> placed.process(partition.seats().getFirst()).machine())
+        .extracting(machine -> placed.processesOn(machine).size() == 1)
+        .containsOnly(areAlone);
+  }
+
+  @ParameterizedTest
   @CsvSource({"0,8", "16,16"})
   void thereAreAsManyHubsAsAskedFor(int least, int hubs) {
     Deployment placed =
