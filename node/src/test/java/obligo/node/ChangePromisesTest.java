@@ -13,6 +13,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import obligo.formats.Json;
+import obligo.golden.KnownBug;
 import obligo.node.deployment.Settings;
 import obligo.node.host.ControlReplica;
 import org.junit.jupiter.api.AfterEach;
@@ -46,6 +47,7 @@ class ChangePromisesTest {
         .isEqualTo(200);
 
     duringAChangeThatFails(
+        cluster,
         () -> {
           assertThat(promise(false)).isEqualTo(9);
           assertThat(cluster.postToLeader("{'node':'a','epoch':9}").statusCode()).isEqualTo(200);
@@ -68,6 +70,7 @@ class ChangePromisesTest {
     Await.until("a saves", () -> post("'type': 'reset'", ahead).statusCode() == 200);
 
     duringAChangeThatFails(
+        cluster,
         () -> {
           assertThat(promise(false)).isEqualTo(ahead.toEpochMilli() / 100 + 1);
           awaitRefusal("must wait", () -> post("'type': 'reset'"));
@@ -87,6 +90,7 @@ class ChangePromisesTest {
     feedUntilItHasRead(topic, 1);
 
     duringAChangeThatFails(
+        cluster,
         () -> {
           var _ = promise(false);
           topic.add("{'type': 'reset', 'ts': '%s'}".formatted(Instant.now()));
@@ -95,6 +99,31 @@ class ChangePromisesTest {
         });
 
     feedUntilItHasRead(topic, 2);
+  }
+
+  @Test
+  @KnownBug(value = "resent-restatement", fails = "the verdict on the new state.*a broken")
+  void aRefusedRestatementThatIsSentAgainDoesNotTurnANewStateOff() throws IOException {
+    cluster = new LocalServers(folder, Settings.DEFAULT, "event ask()").startAll();
+    String restatement = "{'node':'a','epoch':3000,'restate':true}";
+    NewStatesTest.save(cluster, "{'node':'a','epoch':0,'through':2999}");
+
+    duringAChangeThatFails(
+        cluster,
+        () -> {
+          assertThat(promise(false)).isEqualTo(3000);
+          awaitRefusal("must wait", () -> cluster.post("a", restatement));
+          assertThat(NewStatesTest.apply(cluster)).isLessThan(3000);
+        });
+    NewStatesTest.save(cluster, restatement);
+
+    NewStatesTest.save(cluster, "{'node':'b','epoch':0,'through':3001}");
+    NewStatesTest.save(cluster, "{'node':'c','epoch':0,'through':3001}");
+    NewStatesTest.save(cluster, "{'node':'a','epoch':3001,'events':[{'type':'ask'}]}");
+    Await.until("it is judged", () -> !NewStatesTest.verdicts(cluster).isEmpty());
+    assertThat(NewStatesTest.verdicts(cluster))
+        .as("the verdict on the new state")
+        .containsExactly("a undecided");
   }
 
   @Test
@@ -115,7 +144,7 @@ class ChangePromisesTest {
                                   .statusCode()
                               == 200),
               Thread::startVirtualThread);
-      while (controlLog().state().rulebook().version() == base && !change.isDone()) {
+      while (controlLog(cluster).state().rulebook().version() == base && !change.isDone()) {
         Thread.onSpinWait();
       }
 
@@ -137,6 +166,7 @@ class ChangePromisesTest {
     Await.until("a saves", () -> post("'type': 'ask', 'id': 1").statusCode() == 200);
 
     duringAChangeThatFails(
+        cluster,
         () -> {
           var _ = promise(true);
           awaitRefusal("is being changed", () -> post("'type': 'ask', 'id': 2"));
@@ -158,10 +188,11 @@ class ChangePromisesTest {
     cluster.startAll();
   }
 
-  private void duringAChangeThatFails(Runnable preparation) {
+  /** No journal can end a promise meanwhile, not even one to another change that is made. */
+  static void duringAChangeThatFails(LocalServers cluster, Runnable preparation) {
     assertThatThrownBy(
             () ->
-                controlLog()
+                controlLog(cluster)
                     .amendAfter(
                         () -> {
                           preparation.run();
@@ -208,7 +239,7 @@ class ChangePromisesTest {
         .sum();
   }
 
-  private ControlReplica controlLog() {
+  private static ControlReplica controlLog(LocalServers cluster) {
     return cluster.server("log-0").host().controlLog().orElseThrow();
   }
 

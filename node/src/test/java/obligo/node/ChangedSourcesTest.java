@@ -123,10 +123,15 @@ class ChangedSourcesTest {
       assertThat(apply(cluster, 1, LocalServers.RULES, both).body()).contains("a does not answer");
 
       nodes.forEach(cluster::start);
-      Await.until(
-          "the source is changed",
-          () -> apply(cluster, 1, LocalServers.RULES, both).statusCode() == 200);
-      cluster.stopAtOnce(nodes);
+      ChangePromisesTest.duringAChangeThatFails(
+          cluster,
+          () -> {
+            Await.until(
+                "the source is changed",
+                () -> apply(cluster, 1, LocalServers.RULES, both).statusCode() == 200);
+            assertThat(isAt(cluster, 2)).as("a has gone over").isFalse();
+            cluster.stopAtOnce(nodes);
+          });
       assertThat(apply(cluster, 2, reading, both).body())
           .contains("not said that it has gone over");
 

@@ -154,16 +154,16 @@ class NewStatesTest {
     return Json.parse(shown.getLast().body()).get("versions").elements().getLast();
   }
 
-  private static long apply(LocalServers cluster) {
+  static long apply(LocalServers cluster) {
     var answer = NewFieldsTest.post(cluster, 1, WITH_A_STATE, NODES, /* isDryRun= */ false);
     return Json.parse(answer.body()).get("start").integer();
   }
 
-  private static void save(LocalServers cluster, String batch) {
+  static void save(LocalServers cluster, String batch) {
     assertThat(cluster.postToLeader(batch).statusCode()).isEqualTo(200);
   }
 
-  private static List<String> verdicts(LocalServers cluster) {
+  static List<String> verdicts(LocalServers cluster) {
     return cluster
         .get("c", "/v1/verdicts?rule=bright")
         .body()
