@@ -19,5 +19,5 @@ None of these was built. Only a switch *before* the change is beyond any design.
 **Fix.** The node's journal [promises to stop its source](../promises-to-a-change.md) before the change is proposed, and goes on only by the settings that the control log then names. So writers may switch from the commit on. That page has the cost.
 
 **Tests.** `ChangePromisesTest.noRecordIsReadByTheOldSettingsOnceTheChangeIsCommitted` posts the new form from the moment of the commit.
-`SourceTermTest.aRecordThatFitsOnlySettingsWhichTheNodeHasYetToHearOfIsNotSealedOver` gave the node no sign of the change, which is the switch before it. It now has the promise first, and the same assertion.
-`ChangedSourcesTest.aRuleWaitsForTheNodeThatHasNotHeardOfItsEventsEntry` changed the source of a node that was down. It now expects that to be refused, and stops the node just after the change.
+`SourceTermTest.aRecordThatFitsOnlySettingsWhichTheNodeHasYetToHearOfIsNotSealedOver` gave the node no sign of the change, which is the switch before it. It now has the promise first, and the same assertion. It does not show that the *next* term waits: with `mayBeChanged()` taken out of `mustWait()` it passes, while the test above and `ChangePromisesTest.aPromiseOutlastsARestartAndEndsOnceTheControlLogIsBack` fail.
+`ChangedSourcesTest.aRuleWaitsForTheNodeThatHasNotHeardOfItsEventsEntry` changed the source of a node that was down. It now expects that to be refused, and keeps the node's promise open until it has stopped the node, so that the node surely misses the change.
