@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.LongStream;
 import obligo.engine.paths.WorkPath;
+import obligo.golden.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,6 +50,18 @@ class CrossedTest {
   @Test
   void youngInstancesOfALostStoreAreAskedAgainWhileTheLedgersPause() {
     assertThat(run(76_201_982).violations()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "overdue undecided", fails = "UNDECIDED_IS_NOT_OVERDUE")
+  void instancesOfARuleThatHasEndedAreUndecidedSoon() {
+    assertThat(run(76_231_125).violations()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "slow search", fails = "NOTHING_SAVED_IS_DROPPED")
+  void aSearchOfABusyPastEndsInTime() {
+    assertThat(run(76_231_875).violations()).isEmpty();
   }
 
   private static Run.Result run(long seed) {
