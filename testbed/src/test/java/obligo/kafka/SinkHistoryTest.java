@@ -22,6 +22,7 @@ import obligo.sources.Topic;
 import obligo.storage.state.ScratchMap;
 import obligo.testbed.sources.Broker;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.TopicPartition;
@@ -145,6 +146,7 @@ class SinkHistoryTest {
     assertThat(goOn(topic, Cursor.notBegun(2))).isEmpty();
     assertThat(goOn(topic, Cursor.notBegun(3))).contains(Cursor.notBegun(2));
 
+    awaitTheMarkersOf("obligo-emptied");
     broker.kill();
     for (String lost : List.of("emptied.cursor-0", "emptied.history-0")) {
       Files.move(folder.resolve("broker/data").resolve(lost), folder.resolve(lost));
@@ -244,6 +246,19 @@ class SinkHistoryTest {
       cursors.send(stamp, producer);
       history.commit(stamp);
       return found;
+    }
+  }
+
+  /** A commit returns before Kafka has marked its end, and a kill can then leave it hanging. */
+  private void awaitTheMarkersOf(String transaction) throws Exception {
+    while (broker
+            .admin()
+            .describeTransactions(List.of(transaction))
+            .description(transaction)
+            .get()
+            .state()
+        != TransactionState.COMPLETE_COMMIT) {
+      Thread.sleep(20);
     }
   }
 
