@@ -12,6 +12,9 @@ Each run had a fresh seed and four cores. The runs that [the last check](the-las
 | `0705e807` | `kafka`, `jabs-money`, `crash-stored`, `storm-money` |
 | `6b0685cc` | `amend-exact`, `loss-random` |
 | `6a6738c8` | `storm-lanes`, `replace`, `return` |
+| `8652565d` | `restore-partition`, `crash-keyed`, `depose`, `datagrams`, `closing`, `absence`, `log-outage`, `disk-posts`, `crash-posts`, `kafka-mapped`, `backup-old`, `links`, `lulls-random`, `jabs-lanes` |
+| `7557f6a6` | `amend-mapped`, `flap`, `loss`, `amend`, `hubs`, `machine`, and `takeover`, which may still have had the build before |
+| `a9c4c0cd` | `quick`, with the earlier seed 626643 and eight cores |
 
 | run | build | seed | what failed | outcome |
 | --- | --- | --- | --- | --- |
@@ -19,6 +22,8 @@ Each run had a fresh seed and four cores. The runs that [the last check](the-las
 | `kafka-cut` | `0705e807` | 709633 | After a full restart, replicas stopped with "log is uninitialized" | Fixed. The seed then held |
 | `relapse` | 0.3.0 | 668173 | 6.4 s at the cold start, on full cores | [Open](bugs/p8-five-epochs.md) |
 | `disk` | `6a6738c8` | 255180 | 5.6 s at the cold start, on full cores | Open, likewise |
+| `amend-mapped` | `8652565d` | 409522 | 5.6 s, after a settlement leader had been cut off | Not traced. The later run above had another seed |
+| `overload` | `7557f6a6` | 821709 | Searches were 34 s late while a ledger ran ahead | The seed held at `54446576`, which has a fix for ledgers that seal ahead |
 | `pause --sources keyed` | with the fix of K2 | 445494 | `recovers`. It had three cores that were shared, and posts timed out from the first | Not traced, and not repeated |
 
 The oracle takes an added state's `restatements_from` from the answer of `apply`, and does not bound it. So it cannot see a value that is too early or too late.
