@@ -10,7 +10,7 @@ One machine cannot hold 424 processes under the full load, and has no distance b
 
 ## The answer
 
-**Backlogs now drain, and the start takes a third of the time. No target of delay or cores is met.** Each searching run from `3af6a41c` on gave every verdict, and all were right. Before, none had been seen to finish.
+**Backlogs now drain, and the start takes a quarter to two fifths of the time. No target of delay or cores is met.** Each searching run from `3af6a41c` on gave every verdict, and all were right. Before, none had been seen to finish.
 
 The method is that of [the earlier table](where-the-time-goes.md#method), and so are the limits. The full load met each cluster a few seconds after its drivers were ready, with no ramp. Folders' verdicts were checked by the checksum of an independent evaluator.
 **Each figure is from one run, and the machines decide more than the build does.** The hosts took up to 4.9 of one machine's eight cores. *Before* is `8652565d` and *after* is `929a2096`, one after the other on the same machines. [The reports](results/929a2096) are kept without their lists of processes.
@@ -35,7 +35,7 @@ A machine's figure is that of its slowest node. Each cell has before, and then a
 
 | Meridian | the limit | half of the machines | 90% | the last | why the last was last |
 | --- | --- | --- | --- | --- | --- |
-| launch until its processes listen, s | 14 | 131, 43 | 173, 61 | 223, 91 | a slower machine, whose host also took two cores |
+| launch until its processes listen, s | 14 | 131, 43 | 173, 61 | 223, 91 | a slower machine, we infer |
 | a typical save, ms | 40 | 151, 135 | 1,023, 463 | 34,815, 10,239 | a busy node on a starved machine |
 | a typical verdict, s | [0.15](what-a-wait-is-worth.md) | 22, 1.3 | 28, 16 | 49, 57 | the same: the second busiest region, both times |
 | the slowest 1%, s | 0.15 | 43, 37 | 47, 39 | 63, 82 | waiting for such a settler |
