@@ -1,0 +1,6 @@
+# What one fault costs at full size, after 0.3.0
+
+## The questions
+
+At 0.3.0, a lost or paused machine cost Meridian 3 to 11 s, its return 8 s, and a slow disk 16 s. One machine showed neither the return nor the pause, and no later build has met a fault at full size.
+**What does each of those faults cost now, and what do the verdicts wait for meanwhile?** One run of Meridian on 40 machines of five cores, with eight more for the drivers, answers it. The same run is repeated after the fixes.
