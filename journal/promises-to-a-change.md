@@ -36,6 +36,6 @@ The promise of added events stays as it is. It must outlast the outcome, since a
 - If the control log goes away in that moment, those sources and all restatements wait until it is back. Verdicts stop without it in any case.
 - Two more entries in each journal concerned. A restatement costs one more test of a field. Nothing was measured.
 
-**What is left.** A promise is lost with all the disks of its journal, as a local journal's is with its one. A ledger could then restate in the few seconds that the change may still take. A restatement that was refused and comes again after the change counts, like any that arrives then, so ledgers must still be prepared first. If the state's events are new too, no ledger can be, and [the false verdict remains](bugs/a-resent-restatement-turns-a-new-state-off.md).
+**What is left.** A promise is lost with all the disks of its journal, as a local journal's is with its one. A ledger could then restate in the few seconds that the change may still take. A restatement that was refused and comes again after the change counts, like any that arrives then, so ledgers must still be prepared first. If the state's events are new too, no ledger can be, so [a restatement says what it knows](bugs/a-resent-restatement-turns-a-new-state-off.md).
 
 **Tests.** `ChangePromisesTest`, and the two that were marked.

@@ -44,7 +44,7 @@ No further way to a false verdict was found then. The simulator later showed one
 | `Allowances` | Tests of a hot key | The row is declined or its batch becomes patient, and is never answered as empty. |
 | `Join`, `OpenBatch.skipTo` | Epochs without a hit | A gap or a restatement wakes every batch. |
 | `JournalReader` | Dropped epochs | They are a gap. That is safe, but true only for whoever asks then: see `Heard`. |
-| `StateHistory` | Shed and forgotten epochs | Forgotten ones are unknown, and to read shed ones is an error. An added state trusted [too old a restatement](bugs/core-2-old-restatement-and-an-added-state.md). |
+| `StateHistory` | Shed and forgotten epochs | Forgotten ones are unknown, and to read shed ones is an error. An added state trusted [too old a restatement](bugs/core-2-old-restatement-and-an-added-state.md), and [one that did not know its events](bugs/a-resent-restatement-turns-a-new-state-off.md). |
 
 ## `live`, `shapes` and `catchup`
 

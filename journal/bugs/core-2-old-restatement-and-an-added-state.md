@@ -53,6 +53,6 @@ That moment was about 0.5 s long with a follower of the log paused, and at most 
 
 **Cause.** `apply` asks how far the journals are, and commits afterwards. Nothing holds them meanwhile.
 
-**Fix.** Each journal [promises to take no restatement](../promises-to-a-change.md) until it knows the outcome, and says how far it is only then. That page has the other options, and the cost. It does not cure [a refused restatement that is sent again](a-resent-restatement-turns-a-new-state-off.md).
+**Fix.** Each journal [promises to take no restatement](../promises-to-a-change.md) until it knows the outcome, and says how far it is only then. That page has the other options, and the cost. [A refused restatement that is sent again](a-resent-restatement-turns-a-new-state-off.md) needed another cure.
 
 **Tests.** `NewStatesTest.norDoesOneThatIsSavedWhileTheChangeIsMade` now restates from the moment at which the change waits for a silent process, and leaps 1,000 epochs each time. With one epoch at a time the version started ahead of the ledger, and the test passed with no fix. It now failed in 3 runs of 3 without it. `ChangePromisesTest` holds a change open, for a ledger with a failover, a post and a topic.

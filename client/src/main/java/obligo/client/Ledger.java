@@ -582,7 +582,8 @@ public final class Ledger implements AutoCloseable {
             Batch.End.MORE,
             epoch,
             whole.restate(),
-            false);
+            false,
+            whole.marks());
     var second =
         new Batch(
             epoch,

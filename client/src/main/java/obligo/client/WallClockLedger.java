@@ -64,7 +64,8 @@ public final class WallClockLedger implements AutoCloseable {
     CompletableFuture<Position> complete(List<Event> turningOn);
   }
 
-  private record WaitingRestatement(List<Event> turningOn, CompletableFuture<Position> saved) {}
+  private record WaitingRestatement(
+      List<Event> turningOn, int knownTypes, CompletableFuture<Position> saved) {}
 
   private final Ledger ledger;
   private final Timetable timetable;
@@ -99,7 +100,9 @@ public final class WallClockLedger implements AutoCloseable {
   /** The ledger's thread sets it, which must not wait for this object's lock. */
   private volatile long epochsBetweenRestatements;
 
-  private boolean restated;
+  /** How many types of events the next batch's restatement knows, if it has one. */
+  private int restatedTypes = Batch.Marks.UNSAID;
+
   private boolean needsRestate;
 
   /** It is set with both locks held. */
@@ -190,7 +193,8 @@ public final class WallClockLedger implements AutoCloseable {
       open = ledger.position().epoch();
     }
     awaitEndOf(open);
-    return this::completeRestatement;
+    int known = knownTypes();
+    return turningOn -> completeRestatement(turningOn, known);
   }
 
   /**
@@ -206,13 +210,14 @@ public final class WallClockLedger implements AutoCloseable {
   }
 
   private CompletableFuture<Position> restateOnceAnEpochBegins(List<Event> turningOn) {
-    var mine = new WaitingRestatement(List.copyOf(turningOn), new CompletableFuture<>());
+    var mine =
+        new WaitingRestatement(List.copyOf(turningOn), knownTypes(), new CompletableFuture<>());
     long open;
     synchronized (this) {
       var unused = catchUp();
       // Keys are turned off as an epoch begins, so its earlier events would turn some on again.
       if (!missedPart && events.isEmpty() && ledger.position().offset() == 0) {
-        return restateOpenEpoch(turningOn);
+        return restateOpenEpoch(turningOn, mine.knownTypes);
       }
       dropWaiting(() -> new Unavailable("a later restatement took the place of this one"));
       waiting = mine;
@@ -351,13 +356,19 @@ public final class WallClockLedger implements AutoCloseable {
   }
 
   /** Each change of this epoch has been recorded, so its earlier events agree with these. */
-  private synchronized CompletableFuture<Position> completeRestatement(List<Event> turningOn) {
+  private synchronized CompletableFuture<Position> completeRestatement(
+      List<Event> turningOn, int knownTypes) {
     var unused = catchUp();
-    return restateOpenEpoch(turningOn);
+    return restateOpenEpoch(turningOn, knownTypes);
   }
 
-  private CompletableFuture<Position> restateOpenEpoch(List<Event> turningOn) {
-    restated = true;
+  /** Those that are declared later may be missing from states that are being read already. */
+  private int knownTypes() {
+    return ledger.vocabulary().schema().types().size();
+  }
+
+  private CompletableFuture<Position> restateOpenEpoch(List<Event> turningOn, int knownTypes) {
+    restatedTypes = knownTypes;
     restatedEpoch = ledger.position().epoch();
     needsRestate = missedPart;
     turningOn.forEach(this::add);
@@ -382,7 +393,7 @@ public final class WallClockLedger implements AutoCloseable {
     WaitingRestatement due = waiting;
     waiting = null;
     if (due != null) {
-      forward(restateOpenEpoch(due.turningOn), due.saved);
+      forward(restateOpenEpoch(due.turningOn, due.knownTypes), due.saved);
     }
   }
 
@@ -456,7 +467,10 @@ public final class WallClockLedger implements AutoCloseable {
 
   private void send(Batch.End end) {
     Position at = ledger.position();
-    Batch batch = new Batch(at.epoch(), at.offset(), events, end, at.epoch(), restated, false);
+    boolean restates = restatedTypes != Batch.Marks.UNSAID;
+    Batch batch =
+        new Batch(at.epoch(), at.offset(), events, end, at.epoch(), restates, false)
+            .knowing(restatedTypes);
     CompletableFuture<Position> promised = saved;
     try {
       forward(ledger.enqueue(batch), promised);
@@ -469,7 +483,7 @@ public final class WallClockLedger implements AutoCloseable {
     events = new ArrayList<>();
     eventsBytes = 0;
     saved = new CompletableFuture<>();
-    restated = false;
+    restatedTypes = Batch.Marks.UNSAID;
     missedPart &= end == Batch.End.MORE;
   }
 

@@ -429,6 +429,8 @@ class WallClockLedgerTest {
 
     assertThat(saved()).containsExactly("0 GAP [60]", "1 MORE [101, 7]", "1 SEAL []", "2 GAP []");
     assertThat(journal.saved().get(1).restate()).isTrue();
+    assertThat(journal.saved().get(1).marks().knownTypes())
+        .isEqualTo(StubJournal.VOCABULARY.schema().types().size());
   }
 
   @Test

@@ -20,10 +20,11 @@ import org.jspecify.annotations.Nullable;
  * instance may be shared by threads.
  *
  * <pre>
- * batch = flags epoch offset (through - epoch) count (late | marks)? bookmark? event*    all varints
+ * batch = flags epoch offset (through - epoch) count known? (late | marks)? bookmark? event*    all varints
  * flags = end (2 bits) | restate &lt;&lt; 2 | close &lt;&lt; 3 | has late &lt;&lt; 4 | has marks &lt;&lt; 5
  *       | has bookmark &lt;&lt; 6            only if stored: see {@link BookmarkBytes}
  *       | has repeats &lt;&lt; 7             only then do its marks say which events may be such
+ *       | has known &lt;&lt; 8               how many types of events its restatement knows
  * marks = count (least (most - least) mayRepeat?)* (firstTurn &lt;&lt; 1 | keepsStates)  only if stored
  * late  = count                       in their place, in version 6 of the journal
  * event = (type + 1) field*           in the order declared; 0 alone is an undeclared event
@@ -45,6 +46,8 @@ public final class BatchBytes {
   private static final int HAS_MARKS = 32;
   private static final int HAS_BOOKMARK = 64;
   private static final int HAS_REPEATS = 128;
+  private static final int HAS_KNOWN = 256;
+  private static final int ONLY_IF_STORED = HAS_LATE | HAS_MARKS | HAS_BOOKMARK | HAS_REPEATS;
   private static final int MOST_RECENT_TEXTS = 2048;
   private static final int USUAL_EVENT_BYTES = 28;
 
@@ -107,7 +110,8 @@ public final class BatchBytes {
     if (isStored) {
       BatchLimits.check(batch, mostThroughEpochs());
     }
-    boolean hasMarks = !batch.marks().equals(Batch.Marks.NONE);
+    boolean hasKnown = batch.marks().knownTypes() != Batch.Marks.UNSAID;
+    boolean hasMarks = !batch.marks().knowing(Batch.Marks.UNSAID).equals(Batch.Marks.NONE);
     boolean hasRepeats =
         hasMarks && batch.marks().delays().stream().anyMatch(Batch.Delay::mayRepeat);
     out.writeVarint(
@@ -116,11 +120,15 @@ public final class BatchBytes {
             | (batch.close() ? CLOSE : 0)
             | (hasMarks ? HAS_MARKS : 0)
             | (batch.marks().bookmark().isEmpty() ? 0 : HAS_BOOKMARK)
-            | (hasRepeats ? HAS_REPEATS : 0));
+            | (hasRepeats ? HAS_REPEATS : 0)
+            | (hasKnown ? HAS_KNOWN : 0));
     out.writeVarint(batch.epoch());
     out.writeVarint(batch.offset());
     out.writeVarint(batch.through() - batch.epoch());
     out.writeVarint(batch.events().size());
+    if (hasKnown) {
+      out.writeVarint(batch.marks().knownTypes());
+    }
     if (hasMarks) {
       writeMarks(batch.marks(), hasRepeats, out);
     }
@@ -144,7 +152,17 @@ public final class BatchBytes {
     }
   }
 
+  /** Whether an encoded batch says which types its restatement knows. */
+  static boolean saysWhatItKnows(byte[] encoded) {
+    return (new ByteReader(encoded).readVarint() & HAS_KNOWN) != 0;
+  }
+
   private static Batch.Marks readMarks(int flags, int events, ByteReader in) {
+    int knownTypes = (flags & HAS_KNOWN) == 0 ? Batch.Marks.UNSAID : in.readInt();
+    return readMarksOfASource(flags, events, in).knowing(knownTypes);
+  }
+
+  private static Batch.Marks readMarksOfASource(int flags, int events, ByteReader in) {
     if ((flags & (HAS_LATE | HAS_MARKS)) == 0) {
       return Batch.Marks.NONE;
     }
@@ -160,12 +178,13 @@ public final class BatchBytes {
     }
     long ofStates = in.readAtMost(2L * events + 1);
     List<Long> bookmark = (flags & HAS_BOOKMARK) == 0 ? List.of() : BookmarkBytes.read(in);
-    return new Batch.Marks(delays, (int) (ofStates / 2), ofStates % 2 == 1, bookmark);
+    return new Batch.Marks(
+        delays, (int) (ofStates / 2), ofStates % 2 == 1, bookmark, Batch.Marks.UNSAID);
   }
 
   /** Reads the head of a stored batch, and says how many events follow. They need not be there. */
   public static int skipToStoredEvents(ByteReader in) {
-    int flags = in.readBelow(2 * HAS_REPEATS);
+    int flags = in.readBelow(2 * HAS_KNOWN);
     in.readVarint();
     in.readVarint();
     in.readVarint();
@@ -189,7 +208,10 @@ public final class BatchBytes {
    * {@link DecodedSize}.
    */
   Batch read(ByteReader in, LongConsumer memory) {
-    int flags = in.readBelow(2 * (isStored ? HAS_REPEATS : CLOSE));
+    int flags = in.readBelow(2 * HAS_KNOWN);
+    if (!isStored && (flags & ONLY_IF_STORED) != 0) {
+      throw in.bad("only a journal's batches have such marks");
+    }
     if ((flags & END_BITS) >= ENDS.size()) {
       throw in.bad("no batch ends that way");
     }

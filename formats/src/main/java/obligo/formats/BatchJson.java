@@ -108,6 +108,10 @@ public final class BatchJson {
       if (batch.restate()) {
         out.writeBooleanProperty("restate", true);
       }
+      if (batch.marks().knownTypes() > 0) {
+        String newest = vocabulary.schema().type(batch.marks().knownTypes() - 1).name();
+        out.writeArrayPropertyStart("knows").writeString(newest).writeEndArray();
+      }
       if (batch.close()) {
         out.writeBooleanProperty("close", true);
       }
@@ -207,6 +211,7 @@ public final class BatchJson {
           case "end" -> draft.end = readEnd();
           case "through" -> draft.through = readInteger();
           case "restate" -> draft.restate = readBool();
+          case "knows" -> draft.knownTypes = readKnownTypes();
           case "close" -> draft.close = readBool();
           // Were it ignored, a misspelt "end" would seal an epoch for good.
           default -> throw new BadInput(UNKNOWN_FIELD + Json.quote(name));
@@ -227,6 +232,31 @@ public final class BatchJson {
         eventInProgress = -1;
       }
       return read;
+    }
+
+    /** Types are declared in order, so whoever could send one could send all before it. */
+    private int readKnownTypes() {
+      if (in.currentToken() != JsonToken.START_ARRAY) {
+        throw bad("must be a list");
+      }
+      int known = 0;
+      while (in.nextToken() != JsonToken.END_ARRAY) {
+        if (in.currentToken() != JsonToken.VALUE_STRING) {
+          throw new BadInput("\"knows\" must list the names of events");
+        }
+        String name = in.getString();
+        int id =
+            vocabulary
+                .schema()
+                .type(name)
+                .orElseThrow(
+                    () ->
+                        new NotDeclared(
+                            "\"knows\" has " + Json.quote(name) + ", which is no declared event"))
+                .id();
+        known = Math.max(known, id + 1);
+      }
+      return known;
     }
 
     private int readNode() {
@@ -291,6 +321,7 @@ public final class BatchJson {
     Batch.End end = Batch.End.SEAL;
     long through;
     boolean restate;
+    int knownTypes = Batch.Marks.UNSAID;
     boolean close;
 
     NodeBatch finish() {
@@ -300,7 +331,7 @@ public final class BatchJson {
         }
       }
       long last = given.contains("through") ? through : epoch;
-      Batch batch = new Batch(epoch, offset, events, end, last, restate, close);
+      Batch batch = new Batch(epoch, offset, events, end, last, restate, close).knowing(knownTypes);
       return new NodeBatch(node, BatchLimits.check(batch));
     }
   }

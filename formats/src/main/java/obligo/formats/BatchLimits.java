@@ -33,6 +33,9 @@ public final class BatchLimits {
     if (batch.end() == Batch.End.MORE && batch.through() != batch.epoch()) {
       throw new BadInput("\"through\" needs an \"end\" of \"seal\" or \"gap\"");
     }
+    if (!batch.restate() && batch.marks().knownTypes() != Batch.Marks.UNSAID) {
+      throw new BadInput("\"knows\" needs \"restate\"");
+    }
     return batch;
   }
 

@@ -84,7 +84,9 @@ public final class BatchRequest {
 
   private static byte[] body(long fingerprint, int node, List<byte[]> encodedBatches) {
     ByteWriter out = new ByteWriter(32 + encodedBatches.stream().mapToInt(b -> b.length).sum());
-    Format.BATCH_REQUEST.writeHeader(out);
+    // A cluster of an earlier release reads only version 1.
+    Format.BATCH_REQUEST.writeHeader(
+        encodedBatches.stream().anyMatch(BatchBytes::saysWhatItKnows) ? 2 : 1, out);
     out.writeLong(fingerprint);
     out.writeVarint(node);
     encodedBatches.forEach(batch -> out.writeRaw(batch, 0, batch.length));

@@ -45,9 +45,10 @@ public enum Format {
    * position may say which version of the rules its settings are from. From version 12 it may say
    * how many types of events a change of the rules is about to declare. Version 13 adds to a
    * position the order of its writers, and the end of a gap to the nanosecond. Version 14 adds what
-   * a journal has promised to a change of the rules.
+   * a journal has promised to a change of the rules. Version 15 adds how many types of events a
+   * ledger's restatement knows.
    */
-  JOURNAL(Scope.STORED, 'J', 2, 14),
+  JOURNAL(Scope.STORED, 'J', 2, 15),
 
   /**
    * What owners send to the verdict log, and the state machine's state in a snapshot. Records refer
@@ -113,8 +114,11 @@ public enum Format {
   /** What monitors say in their sessions. */
   MONITOR_FRAMES(Scope.BETWEEN_PROCESSES, 'F', 11),
 
-  /** The binary body of {@code POST /v1/batches}. */
-  BATCH_REQUEST(Scope.EXTERNAL, 'B', 1),
+  /**
+   * The binary body of {@code POST /v1/batches}. In version 2 a restatement may say which types of
+   * events it knows.
+   */
+  BATCH_REQUEST(Scope.EXTERNAL, 'B', 1, 2),
 
   /** The binary answer to {@code GET /v1/verdicts}. */
   VERDICT_STREAM(Scope.EXTERNAL, 'W', 2),
@@ -155,7 +159,7 @@ public enum Format {
    * Numbers the sets of formats that releases have written. A release opens a folder of its own
    * level or any earlier one, and refuses a later one.
    */
-  public static final int LEVEL = 13;
+  public static final int LEVEL = 14;
 
   /** The manifests of level 1 name no level. */
   private static final Pattern NAMED_LEVEL = Pattern.compile("level\\.(\\d{1,9}) ");
@@ -192,8 +196,13 @@ public enum Format {
   }
 
   public void writeHeader(ByteWriter out) {
+    writeHeader(version, out);
+  }
+
+  /** For what needs nothing of the later versions, and may go to an earlier release. */
+  void writeHeader(int needed, ByteWriter out) {
     out.writeByte(tag);
-    out.writeVarint(version);
+    out.writeVarint(needed);
   }
 
   /**

@@ -59,10 +59,25 @@ class GoldenFormatsTest {
     byte[] body =
         request.write(2, batches.stream().map(new BatchBytes(Samples.LENIENT)::encode).toList());
 
-    Golden.of(Format.BATCH_REQUEST.id()).pin("body", body);
+    Golden.of("batch-request.1").pin("body", body);
     assertThat(request.read(body)).map(NodeBatch::batch).isEqualTo(batches);
 
-    body[1]++;
+    body[1] = (byte) (Format.BATCH_REQUEST.version() + 1);
     assertThatThrownBy(() -> request.read(body)).hasMessageContaining("batch-request format");
+  }
+
+  @Test
+  void soIsARestatementThatSaysWhatItKnows() {
+    Batch batch = new Batch(7, 0, List.of(), Batch.End.SEAL, 7, true, false).knowing(1);
+    var request = new BatchRequest(Samples.LENIENT);
+    byte[] body = request.write(2, List.of(new BatchBytes(Samples.LENIENT).encode(batch)));
+
+    Golden.of(Format.BATCH_REQUEST.id()).pin("restatement", body);
+    assertThat(request.read(body)).map(NodeBatch::batch).containsExactly(batch);
+
+    var json = new BatchJson(Samples.LENIENT);
+    var line = new ByteArrayOutputStream();
+    json.write(2, batch, line);
+    assertThat(json.read(line.toByteArray())).map(NodeBatch::batch).containsExactly(batch);
   }
 }

@@ -35,6 +35,7 @@ public record Rulebook(List<Version> versions) {
    *     abandons nothing. This is no part of the id
    * @param removed the names of the rules of events that earlier versions have, and this one lacks
    * @param change the bytes that it was made from, or none for the first
+   * @param earlierTypes how many types of events the version before has
    */
   @SuppressWarnings("ArrayRecordComponent") // Versions are compared by their ids.
   public record Version(
@@ -49,13 +50,17 @@ public record Rulebook(List<Version> versions) {
       Circumstances circumstances,
       ChangeDetails details,
       byte[] change,
-      Deferred<List<String>> removed) {
+      Deferred<List<String>> removed,
+      Deferred<Integer> earlierTypes) {
     /**
      * Of the states that it adds. Its own start follows the monitors, and a ledger may be ahead.
      */
     public StateStart stateStart() {
       long present = circumstances.present();
-      return new StateStart(Math.min(present, start), present == Epochs.FOREVER ? start : present);
+      return new StateStart(
+          Math.min(present, start),
+          present == Epochs.FOREVER ? start : present,
+          earlierTypes.get());
     }
 
     /**
@@ -101,7 +106,8 @@ public record Rulebook(List<Version> versions) {
                 Circumstances.NONE,
                 ChangeDetails.NONE,
                 new byte[0],
-                Deferred.of(List.of()))));
+                Deferred.of(List.of()),
+                Deferred.of(0))));
   }
 
   /**
@@ -133,7 +139,8 @@ public record Rulebook(List<Version> versions) {
             revision.circumstances(),
             revision.details(),
             change,
-            new Deferred<>(() -> removedIn(next.summary())));
+            new Deferred<>(() -> removedIn(next.summary())),
+            new Deferred<>(() -> versions.getLast().summary().schema().types().size()));
     return new Rulebook(Stream.concat(versions.stream(), Stream.of(version)).toList());
   }
 

@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
  * Consecutive events of one node in one epoch.
  *
  * @param through the last epoch that this batch ends; {@code epoch} unless empty ones follow
- * @param marks only a source has any, and its batches hold whole epochs
+ * @param marks a ledger's say only what its restatement knows. A source's batches hold whole epochs
  */
 public record Batch(
     long epoch,
@@ -52,7 +52,7 @@ public record Batch(
   }
 
   /**
-   * What a source knows of the times of an epoch's records.
+   * What a source knows of the times of an epoch's records, or a ledger of the declarations.
    *
    * @param delays one for each of its first events, up to the last that is late or may be a repeat
    * @param firstTurn the index of the first event that counts for states. Earlier ones came before
@@ -60,12 +60,22 @@ public record Batch(
    * @param keepsStates whether it lacks no change of a state, though it is a gap
    * @param bookmark how far the source had read when it sealed the epoch, or empty. The verdict log
    *     keeps the last one, for a source whose journal is lost
+   * @param knownTypes how many types of events a ledger could send when it wrote its restatement,
+   *     or {@link #UNSAID}. A journal has it for each one that a ledger has sent since level 14
    */
-  public record Marks(List<Delay> delays, int firstTurn, boolean keepsStates, List<Long> bookmark) {
+  public record Marks(
+      List<Delay> delays, int firstTurn, boolean keepsStates, List<Long> bookmark, int knownTypes) {
+    public static final int UNSAID = -1;
     public static final Marks NONE = new Marks(List.of(), 0, false);
 
     public Marks(List<Delay> delays, int firstTurn, boolean keepsStates) {
-      this(delays, firstTurn, keepsStates, List.of());
+      this(delays, firstTurn, keepsStates, List.of(), UNSAID);
+    }
+
+    public Marks knowing(int types) {
+      return types == knownTypes
+          ? this
+          : new Marks(delays, firstTurn, keepsStates, bookmark, types);
     }
 
     /** Whether an event is on time, and has a delay only because a later one needs its own. */
@@ -98,14 +108,36 @@ public record Batch(
   }
 
   public Batch withBookmark(List<Long> bookmark) {
-    var more = new Marks(marks.delays, marks.firstTurn, marks.keepsStates, bookmark);
+    var more =
+        new Marks(marks.delays, marks.firstTurn, marks.keepsStates, bookmark, marks.knownTypes);
     return new Batch(epoch, offset, events, end, through, restate, close, more);
+  }
+
+  /**
+   * The same, saying that its writer could send the first so many types of events when it wrote
+   * this restatement. Only then does it cover a state that was added together with its events.
+   */
+  public Batch knowing(int types) {
+    return new Batch(epoch, offset, events, end, through, restate, close, marks.knowing(types));
+  }
+
+  /**
+   * A ledger's batch as its journal must hold it. A restatement may have waited for any time, so it
+   * knows only the types that it names or holds, and those that the cluster began with.
+   */
+  public Batch withWhatItKnows(int firstTypes) {
+    if (!restate) {
+      return this;
+    }
+    int held = events.stream().mapToInt(Event::type).max().orElse(-1) + 1;
+    return knowing(Math.max(firstTypes, Math.max(held, marks.knownTypes)));
   }
 
   /** The same, but each of its late events may be a repeat. */
   public Batch withPossibleRepeats() {
     var delays = marks.delays.stream().map(it -> new Delay(it.least, it.most, true)).toList();
-    var more = new Marks(delays, marks.firstTurn, marks.keepsStates, marks.bookmark);
+    var more =
+        new Marks(delays, marks.firstTurn, marks.keepsStates, marks.bookmark, marks.knownTypes);
     return new Batch(epoch, offset, events, end, through, restate, close, more);
   }
 
@@ -136,7 +168,13 @@ public record Batch(
       return this;
     }
     List<Event> turns = events.subList(marks.firstTurn, events.size());
-    return new Batch(epoch, 0, turns, marks.keepsStates ? End.SEAL : end, through, restate, close);
+    return new Batch(epoch, 0, turns, marks.keepsStates ? End.SEAL : end, through, restate, close)
+        .knowing(marks.knownTypes);
+  }
+
+  /** What {@link #forStates} gave, with only these of its events. */
+  public Batch narrowedTo(List<Event> turns) {
+    return new Batch(epoch, 0, turns, end, through, restate, false).knowing(marks.knownTypes);
   }
 
   public Position start() {

@@ -1080,6 +1080,7 @@ components:
         end: {type: string, enum: [seal, more, gap], default: seal}
         through: {type: integer, format: int64, minimum: 0, description: The epochs up to this one are empty and end the same way.}
         restate: {type: boolean, description: The epoch begins with every state off.}
+        knows: {type: array, items: {type: string}, description: "With `restate`: types of events that the ledger could send when it wrote this. It covers a state that was added together with its events only if it names or holds one of them."}
         close: {type: boolean, description: The node sends nothing more.}
 
     Schema:

@@ -13,7 +13,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import obligo.formats.Json;
-import obligo.golden.KnownBug;
 import obligo.node.deployment.Settings;
 import obligo.node.host.ControlReplica;
 import org.junit.jupiter.api.AfterEach;
@@ -102,7 +101,6 @@ class ChangePromisesTest {
   }
 
   @Test
-  @KnownBug(value = "resent-restatement", fails = "the verdict on the new state.*a broken")
   void aRefusedRestatementThatIsSentAgainDoesNotTurnANewStateOff() throws IOException {
     cluster = new LocalServers(folder, Settings.DEFAULT, "event ask()").startAll();
     String restatement = "{'node':'a','epoch':3000,'restate':true}";

@@ -69,9 +69,38 @@ class NewStatesTest {
       save(cluster, "{'node':'b','epoch':0,'through':3001}");
       save(cluster, "{'node':'c','epoch':0,'through':3001}");
       save(cluster, "{'node':'a','epoch':3000,'events':[{'type':'ask'}]}");
-      save(cluster, "{'node':'a','epoch':3001,'restate':true,'events':[{'type':'ask'}]}");
+      String knows = before.equals(EVENTS) ? "" : "'knows':['up'],";
+      save(
+          cluster,
+          "{'node':'a','epoch':3001,'restate':true,%s'events':[{'type':'ask'}]}".formatted(knows));
       Await.until("both are judged", () -> verdicts(cluster).size() == 2);
       assertThat(verdicts(cluster)).containsExactlyInAnyOrder("a undecided", "a broken");
+    }
+  }
+
+  @Test
+  void oneCoversAStateWithNewEventsOnlyIfItNamesOrHoldsThem(@TempDir Path folder)
+      throws IOException {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT, "event ask()").startAll()) {
+      long start = apply(cluster);
+      String restatement = "{'node':'%s','epoch':%d,'restate':true,%s}";
+      for (String node : List.of("a", "b", "c")) {
+        save(cluster, "{'node':'%s','epoch':0,'through':%d}".formatted(node, start - 1));
+      }
+      save(cluster, restatement.formatted("a", start, "'knows':['ask']"));
+      save(cluster, restatement.formatted("b", start, "'end':'more','knows':['up']"));
+      save(cluster, restatement.formatted("b", start, "'end':'seal'"));
+      save(cluster, restatement.formatted("c", start, "'events':[{'type':'up'}]"));
+      cluster.whileAllAreStopped(_ -> {});
+
+      for (String node : List.of("a", "b", "c")) {
+        save(
+            cluster,
+            "{'node':'%s','epoch':%d,'events':[{'type':'ask'}]}".formatted(node, start + 1));
+      }
+
+      Await.until("all are judged", () -> verdicts(cluster).size() == 3);
+      assertThat(verdicts(cluster)).containsExactlyInAnyOrder("a undecided", "b broken", "c met");
     }
   }
 

@@ -211,7 +211,8 @@ public final class Feed {
           batch.end(),
           at.epoch() - 1,
           batch.restate(),
-          false);
+          false,
+          batch.marks());
     }
     List<Event> events = batch.events().subList(0, at.offset() - batch.offset());
     return new Batch(at.epoch(), batch.offset(), events, Batch.End.MORE, at.epoch(), false, false);
@@ -228,7 +229,8 @@ public final class Feed {
         batch.end(),
         batch.through(),
         isSameEpoch && batch.restate(),
-        batch.close());
+        batch.close(),
+        isSameEpoch ? batch.marks() : Batch.Marks.NONE);
   }
 
   /** Returns whether the node keeps them all. It refuses a request whole, so they are halved. */

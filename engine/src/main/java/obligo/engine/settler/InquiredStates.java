@@ -95,15 +95,7 @@ public final class InquiredStates implements StateReader {
             both.saved.followALateTurn(whole, state);
           }
           List<Event> turns = epochs.events().stream().filter(it -> turns(it, state)).toList();
-          var narrowed =
-              new Batch(
-                  epochs.epoch(),
-                  0,
-                  turns,
-                  epochs.end(),
-                  epochs.through(),
-                  epochs.restate(),
-                  false);
+          Batch narrowed = epochs.narrowedTo(turns);
           both.early.follow(narrowed, state, added, digest);
           both.saved.follow(narrowed, state, added, digest);
         });

@@ -246,9 +246,7 @@ final class NodeStates {
         turns.add(event);
       }
     }
-    var narrowed =
-        new Batch(
-            epochs.epoch(), 0, turns, epochs.end(), epochs.through(), epochs.restate(), false);
+    Batch narrowed = epochs.narrowedTo(turns);
     next = Long.MAX_VALUE;
     for (Followed each : followed) {
       StateStart added = addedAt.get(each.state.name());

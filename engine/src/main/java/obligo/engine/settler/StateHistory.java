@@ -113,7 +113,7 @@ final class StateHistory {
       reset(Matches.UNKNOWN);
     } else if (next == epochs.epoch()) {
       if (epochs.restate()) {
-        reset(added != null && next < added.restatementsFrom() ? Matches.UNKNOWN : Matches.OFF);
+        reset(added == null || added.isCoveredBy(epochs, state) ? Matches.OFF : Matches.UNKNOWN);
       }
       turn(epochs.events(), state, digest);
       mostSetKeys += epochs.events().size();

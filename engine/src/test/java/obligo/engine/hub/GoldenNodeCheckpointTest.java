@@ -73,7 +73,7 @@ class GoldenNodeCheckpointTest {
                 Batch.sealed(1, List.of(event(0, 2), event(1, 3), event(2, 4), event(0, 5)))));
     var settler = new Settler(0, journal, TestCluster.SECRET, 0, null);
     Plan later = plan(RULES + "event other(id: int)");
-    settler.addStates(later.ruleSet().states(), new StateStart(1, 1));
+    settler.addStates(later.ruleSet().states(), new StateStart(1, 1, Integer.MAX_VALUE));
     settler.addPlan(later);
     Golden golden = Golden.of(Format.NODE_CHECKPOINT.id());
     golden.pin("added.bin", settler.checkpoint(0));

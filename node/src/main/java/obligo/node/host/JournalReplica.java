@@ -232,7 +232,10 @@ public final class JournalReplica extends Replica {
     Schema first = cluster.vocabulary().schema();
     return journal
         .append(
-            more.stream().map(batch -> AddedTypes.coded(batch, first, schema)).toList(),
+            more.stream()
+                .map(batch -> batch.withWhatItKnows(first.types().size()))
+                .map(batch -> AddedTypes.coded(batch, first, schema))
+                .toList(),
             new HeldFields(knownFields(), rulebook(), schema))
         .thenApply(
             outcome -> {

@@ -47,14 +47,17 @@ public final class Batches {
     }
     List<Event> events = new ArrayList<>();
     boolean restate = false;
+    int knownTypes = Batch.Marks.UNSAID;
     Batch.Marks marks = new Batch.Marks(List.of(), 0, last.marks().keepsStates());
     for (Batch batch : batches) {
       if (batch.epoch() == epoch) {
         events.addAll(batch.events());
         restate |= batch.restate();
+        knownTypes = Math.max(knownTypes, batch.marks().knownTypes());
         marks = batch.marks().equals(Batch.Marks.NONE) ? marks : batch.marks();
       }
     }
-    return new Batch(epoch, 0, events, last.end(), last.through(), restate, last.close(), marks);
+    return new Batch(epoch, 0, events, last.end(), last.through(), restate, last.close(), marks)
+        .knowing(knownTypes);
   }
 }

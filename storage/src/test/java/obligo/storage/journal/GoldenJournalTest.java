@@ -127,6 +127,15 @@ class GoldenJournalTest {
   }
 
   @Test
+  void aRestatementKeepsWhatItKnows() throws IOException {
+    List<Batch> batches = List.of(EARLY.getFirst().knowing(1), EARLY.getLast());
+    commands = List.of(JournalCommand.batches(0, batches, CODEC));
+    GOLDEN.pin("restatement", commands.getFirst());
+
+    assertThat(replay(Snapshot.NONE).batchesOf(0)).isEqualTo(batches);
+  }
+
+  @Test
   void aSnapshotOfVersion13HasItsFieldsAndNoPromise() throws IOException {
     Snapshot ours = replay(Snapshot.NONE).dueCut().orElseThrow().snapshot();
     byte[] state = Files.readAllBytes(Golden.DATA.resolve("journal.13/snapshot-with-fields"));

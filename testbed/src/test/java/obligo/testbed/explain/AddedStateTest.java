@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
 
 /** A state is added at epoch 20. Key 1 is turned on before that, and off in epoch 60. */
 class AddedStateTest {
-  private static final StateStart START = new StateStart(20, 70);
+  private static final StateStart START = new StateStart(20, 70, 0);
   private static final RuleSet RULES =
       Rules.compile(
           "event up(id: int) event down(id: int) state busy(id) from up to down",
@@ -86,6 +86,28 @@ class AddedStateTest {
     for (int epoch : List.of(69, 70)) {
       batches.set(epoch, new Batch(epoch, 0, List.of(), Batch.End.SEAL, epoch, true, false));
     }
+
+    assertThat(valuesOfKeyOne(batches, Optional.empty()))
+        .extracting(Match::epoch, Match::amount)
+        .endsWith(tuple(69L, StateReader.UNKNOWN), tuple(70L, StateReader.OFF));
+  }
+
+  @Test
+  void soDoesOneThatWasWrittenBeforeItsEventsWereDeclared() {
+    List<Batch> batches = new ArrayList<>(BATCHES);
+    batches.set(70, new Batch(70, 0, List.of(), Batch.End.SEAL, 70, true, false).knowing(0));
+
+    assertThat(valuesOfKeyOne(batches, Optional.empty()))
+        .extracting(Match::epoch, Match::amount)
+        .endsWith(tuple(70L, StateReader.UNKNOWN));
+  }
+
+  @Test
+  void oneThatHoldsAnEventOfTheStateCoversItsOtherKeys() {
+    List<Batch> batches = new ArrayList<>(BATCHES);
+    batches.set(69, new Batch(69, 0, List.of(), Batch.End.GAP, 69, false, false));
+    batches.set(
+        70, new Batch(70, 0, eventsOf(71), Batch.End.SEAL, 70, true, false).withWhatItKnows(0));
 
     assertThat(valuesOfKeyOne(batches, Optional.empty()))
         .extracting(Match::epoch, Match::amount)
