@@ -1,6 +1,6 @@
 # P6: one dead replica and the restart of a second halt their group
 
-**Fixed once the first has been away for some 30 seconds. Open before that, and if both others restart at once.** `status` and the 503 then say who is missing. A way round: [start, replace or give up on](../mechanisms/storage.md#the-gate) the dead one.
+**Fixed for restarts of a process, by [a floor in the machine's memory](../a-floor-in-memory.md), and for a reboot once the first has been away for 80 s. Open for a reboot before that, and for two at once.** `status` and the 503 then say who is missing. A way round: [start, replace or give up on](../mechanisms/storage.md#the-gate) the dead one.
 
 Found by the review of `79f4c43`.
 
@@ -13,7 +13,7 @@ the entries since are the ones at stake. To tell it of each commit first would p
 
 A second design was not built: the leader logs at the control log that A is out. But the control log shares its processes with partition 0, so the same two faults would halt it. What the control log does settle is a lost site: `lose-site` opens the gate for good.
 
-**Fix.** The witness is the third replica. After ten seconds without A, B stops exchanging entries and votes with it, and **pledges** that to C, with its term and last entry. All that B has ever done with A lies under that floor, and all that it has done since, C knows. So after a restart the pledge stands for A's answer, whatever B's disk. C pledges to B alike.
+**The first fix,** which now serves reboots and waits a minute where floors are kept. The witness is the third replica. After ten seconds without A, B stops exchanging entries and votes with it, and **pledges** that to C, with its term and last entry. All that B has ever done with A lies under that floor, and all that it has done since, C knows. So after a restart the pledge stands for A's answer, whatever B's disk. C pledges to B alike.
 When A answers again, B takes up with it only after C has dropped the pledge. The ban is in the transport, so Ratis counts as ever, and nothing is stored. `pledge.pml` checks this with delayed messages and restarts, and fails without any one of its four precautions.
 
 A model that tested the fix found that pledges took 21 s, and not the 15 that we first promised, if the absent machine drops its packets: each look waits out a call. The absence now counts from the first call, a stale ticket costs no round, and the manual says 30 s.
@@ -26,4 +26,4 @@ One that gives pulses and no standing, as with a hung disk, is absent from then 
 
 **What was done.** `status` and a ledger's 503, at either replica that runs, name the one that waits, the absent one and the ways out. To know that, a replica with no leader asks both others where they stand, five times a second.
 
-**Tests.** `RecoveryBarrierTest.withOneDeadARestartOfASecondDoesNotHaltTheGroup` restarts the second at once, and is expected to fail. `LongAbsenceTest` has the fix and its cost. `HaltedGroupTest` checks what is said.
+**Tests.** `RestartBesideADeadOneTest` and `FloorFilesTest` have the floor. `RecoveryBarrierTest.withOneDeadARebootOfASecondDoesNotHaltTheGroup` is expected to fail. `LongAbsenceTest` has pledges and their cost. `HaltedGroupTest` checks what is said.

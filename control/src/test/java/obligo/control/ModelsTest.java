@@ -30,7 +30,7 @@ class ModelsTest {
   }
 
   static List<String> models() {
-    return List.of("grant.pml", "loss.pml", "site.pml", "gate.pml", "pledge.pml");
+    return List.of("grant.pml", "loss.pml", "site.pml", "gate.pml", "pledge.pml", "floor.pml");
   }
 
   static List<Arguments> brokenVariants() throws IOException {

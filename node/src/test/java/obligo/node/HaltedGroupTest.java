@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import obligo.node.deployment.Settings;
+import obligo.storage.Store;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +26,8 @@ class HaltedGroupTest {
 
       cluster.stop("c");
       cluster.stop("b");
+      // Without the mark in it, the start is like one after a reboot.
+      Files.delete(Path.of(cluster.deployment().process("b").data(), Store.LOCK));
       cluster.start("b");
 
       for (String process : List.of("a", "b")) {

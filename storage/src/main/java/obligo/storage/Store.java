@@ -36,6 +36,7 @@ import obligo.storage.journal.Frontier;
 import obligo.storage.journal.ReplicatedJournal;
 import obligo.storage.partition.Clerk;
 import obligo.storage.partition.ReplicatedPartition;
+import obligo.storage.raft.FloorFiles;
 import obligo.storage.raft.Machine;
 import obligo.storage.raft.Member;
 import obligo.storage.raft.Peers;
@@ -55,6 +56,7 @@ public final class Store implements AutoCloseable {
   private final ProcessHealth health;
   private final Function<List<Integer>, RecoveryBarrier> barriers;
   private final FileChannel lock;
+  private final FloorFiles floors;
   private final DiskProbe probe;
   private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
   private final Map<Integer, ReplicatedJournal> journals = new ConcurrentHashMap<>();
@@ -67,16 +69,20 @@ public final class Store implements AutoCloseable {
   }
 
   public Store(Settings settings, Transport transport, ProcessHealth health) {
-    this(settings, transport, health, RecoveryBarrier::new, _ -> {});
+    this(settings, transport, health, RecoveryBarrier::new, _ -> {}, FloorFiles.SHARED_MEMORY);
   }
 
-  /** For tests, which show what is lost without barriers, and slow the probe's syncs down. */
+  /**
+   * For tests, which show what is lost without barriers, slow the probe's syncs down, and give each
+   * store a machine's memory of its own.
+   */
   Store(
       Settings settings,
       Transport transport,
       ProcessHealth health,
       Function<List<Integer>, RecoveryBarrier> barriers,
-      IntConsumer inProbe) {
+      IntConsumer inProbe,
+      Path memory) {
     this.settings = settings;
     this.transport = transport;
     this.health = health;
@@ -84,6 +90,7 @@ public final class Store implements AutoCloseable {
     // A state store may be needed only weeks later.
     var _ = NativeLibraries.nameOf(settings.directory().toAbsolutePath());
     this.lock = lock(settings.directory());
+    this.floors = new FloorFiles(memory, settings.directory().resolve(LOCK), lock);
     this.probe =
         new DiskProbe(
             settings,
@@ -91,7 +98,7 @@ public final class Store implements AutoCloseable {
             () -> {
               int bytes = usualEntryBytes();
               inProbe.accept(bytes);
-              lock.write(ByteBuffer.allocate(bytes), 0);
+              lock.write(ByteBuffer.allocate(bytes), FloorFiles.MARK_BYTES);
               lock.force(false);
             });
   }
@@ -173,14 +180,15 @@ public final class Store implements AutoCloseable {
         replica -> new ReplicatedControlLog(replica, first));
   }
 
-  private <T extends Machine.Factory> T open(
+  private synchronized <T extends Machine.Factory> T open(
       String folder, Group group, Leadership leadership, Function<Replica, T> front) {
-    Peers peers = new Peers(group, settings, transport, health);
+    if (replicas.containsKey(group.participant())) {
+      throw new IllegalStateException(group + " is open already");
+    }
+    Peers peers = new Peers(group, settings, transport, health, floors.open(group.participant()));
     Path directory = settings.directory().toAbsolutePath().resolve(folder);
     Replica replica = new Replica(settings, peers, directory, () -> diskHealth().slowSync());
-    if (replicas.putIfAbsent(group.participant(), replica) != null) {
-      throw new IllegalStateException(peers + " is open already");
-    }
+    replicas.put(group.participant(), replica);
     replica.setAside(isAside);
     T machines = front.apply(replica);
     replica
@@ -327,7 +335,10 @@ public final class Store implements AutoCloseable {
       Files.createDirectories(directory);
       FileChannel file =
           FileChannel.open(
-              directory.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+              directory.resolve(LOCK),
+              StandardOpenOption.CREATE,
+              StandardOpenOption.READ,
+              StandardOpenOption.WRITE);
       if (!tryLock(file)) {
         file.close();
         throw new BadInput(directory + " is in use by another process");

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -24,6 +25,7 @@ import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import obligo.storage.raft.FloorFiles;
 import obligo.storage.raft.Peers;
 import obligo.storage.raft.RecoveryBarrier;
 import org.apache.ratis.util.FileUtils;
@@ -86,6 +88,13 @@ final class Cluster<R> implements AutoCloseable {
   UnaryOperator<Settings> tuning = settings -> settings;
   Function<List<Integer>, RecoveryBarrier> barriers = RecoveryBarrier::new;
 
+  /** Where a seat's process runs from its next start on, if not on its usual machine. */
+  final Map<Integer, String> machines = new ConcurrentHashMap<>();
+
+  /** Without it, every start is like a reboot. */
+  volatile boolean haveSharedMemory = true;
+
+  private final Path memory = FloorFiles.SHARED_MEMORY.resolve("obligo-test-" + UUID.randomUUID());
   private final Path root;
   private final Group group;
   private final Opener<R> opener;
@@ -140,7 +149,8 @@ final class Cluster<R> implements AutoCloseable {
             barriers,
             size ->
                 LockSupport.parkNanos(
-                    slowDisks.contains(seat) && size > quickUpToBytes ? 150_000_000 : 0));
+                    slowDisks.contains(seat) && size > quickUpToBytes ? 150_000_000 : 0),
+            memoryOf(seat));
     AtomicLong termLed = new AtomicLong();
     Leadership leadership =
         new Leadership() {
@@ -161,6 +171,20 @@ final class Cluster<R> implements AutoCloseable {
         };
     running.put(seat, new Running<>(store, opener.open(store, group, leadership), termLed));
     cutOff.remove(seat);
+  }
+
+  private Path memoryOf(int seat) {
+    Path own = memory.resolve(machines.getOrDefault(seat, "of-" + seat));
+    if (haveSharedMemory) {
+      boolean _ = own.toFile().mkdirs();
+    }
+    return own;
+  }
+
+  /** Ends the process, and all that its machine had in memory. */
+  void cutPower(int seat) throws IOException {
+    kill(seat);
+    FileUtils.deleteFully(memoryOf(seat));
   }
 
   private ProcessHealth healthOf(int seat) {
@@ -426,5 +450,10 @@ final class Cluster<R> implements AutoCloseable {
   @Override
   public void close() {
     killAll();
+    try {
+      FileUtils.deleteFully(memory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

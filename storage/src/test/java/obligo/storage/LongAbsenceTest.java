@@ -17,9 +17,16 @@ class LongAbsenceTest {
 
   @TempDir Path root;
 
+  /** So every start is like a reboot, and only a pledge can stand for an absent seat. */
+  private Cluster<Journal> startWithoutFloors() {
+    var cluster = Journals.cluster(root, 3);
+    cluster.haveSharedMemory = false;
+    return cluster.startAll();
+  }
+
   @Test
   void theOtherTwoRestartInTurnAndOneOfThemWithAnOldDisk() throws Exception {
-    try (var cluster = Journals.cluster(root, 3).startAll()) {
+    try (var cluster = startWithoutFloors()) {
       feed(cluster, 0, 3);
       cluster.seats().forEach(seat -> assertHolds(cluster, seat, 0, 3));
       cluster.kill(2);
@@ -46,7 +53,7 @@ class LongAbsenceTest {
 
   @Test
   void onceItIsBackNoPledgeOpensTheGate() throws Exception {
-    try (var cluster = Journals.cluster(root, 3).startAll()) {
+    try (var cluster = startWithoutFloors()) {
       feed(cluster, 0, 3);
       cluster.seats().forEach(seat -> assertHolds(cluster, seat, 0, 3));
       cluster.kill(2);
@@ -72,7 +79,7 @@ class LongAbsenceTest {
 
   @Test
   void oneThatIsBackButSlowToAnswerIsReleasedSoTheWitnessMayDie() throws Exception {
-    try (var cluster = Journals.cluster(root, 3).startAll()) {
+    try (var cluster = startWithoutFloors()) {
       feed(cluster, 0, 3);
       cluster.seats().forEach(seat -> assertHolds(cluster, seat, 0, 3));
       cluster.cutOff(2);
@@ -90,7 +97,7 @@ class LongAbsenceTest {
 
   @Test
   void ifTheWitnessDiesMeanwhileTheOperatorIsToldAndCanEndTheWait() throws Exception {
-    try (var cluster = Journals.cluster(root, 3).startAll()) {
+    try (var cluster = startWithoutFloors()) {
       feed(cluster, 0, 3);
       cluster.seats().forEach(seat -> assertHolds(cluster, seat, 0, 3));
       cluster.cutOff(2);

@@ -137,18 +137,18 @@ class RecoveryBarrierTest {
   }
 
   @Test
-  void withOneDeadAndOneRestartedTheGroupWaitsForTheOperatorOrAReplacement() throws IOException {
+  void withOneDeadAndOneRebootedTheGroupWaitsForTheOperatorOrAReplacement() throws IOException {
     try (var cluster = Journals.cluster(root, 3).startAll()) {
       feed(cluster, 0, 3);
       cluster.seats().forEach(seat -> assertHolds(cluster, seat, 0, 3));
       cluster.kill(0);
-      cluster.kill(1);
+      cluster.cutPower(1);
       cluster.start(1);
       awaitPhase(cluster, 1, Phase.AT_GATE);
       cluster.store(1).giveUpOn("p0");
       feed(cluster, 3, 6);
 
-      cluster.kill(1);
+      cluster.cutPower(1);
       cluster.start(1);
       awaitPhase(cluster, 1, Phase.AT_GATE);
       cluster.wipe(0);
@@ -159,14 +159,14 @@ class RecoveryBarrierTest {
   }
 
   @Test
-  @KnownBug(value = "P6", fails = "it has passed the gate")
-  void withOneDeadARestartOfASecondDoesNotHaltTheGroup() {
+  @KnownBug(value = "P6-reboot", fails = "it has passed the gate")
+  void withOneDeadARebootOfASecondDoesNotHaltTheGroup() throws IOException {
     try (var cluster = Journals.cluster(root, 3).startAll()) {
       feed(cluster, 0, 3);
       cluster.kill(2);
       feed(cluster, 3, 6);
 
-      cluster.kill(1);
+      cluster.cutPower(1);
       cluster.start(1);
 
       long enough = System.nanoTime() + Duration.ofSeconds(5).toNanos();

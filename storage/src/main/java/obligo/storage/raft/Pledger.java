@@ -14,13 +14,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lets this replica restart while another seat is absent. It pledges to the third, the witness, to
- * exchange no entry or vote with the absent one, and says how far it is. That stands for the absent
- * one's answer at its next {@link RecoveryBarrier}. The model is control/models/pledge.pml.
+ * Lets this replica start without its {@link Floor}, as after a reboot, while another seat is
+ * absent. It pledges to the third, the witness, to exchange no entry or vote with the absent one,
+ * and says how far it is. That stands for the absent one's answer at its next {@link
+ * RecoveryBarrier}. The model is control/models/pledge.pml.
  */
 final class Pledger {
   /** Only the witness can release a pledge, so none is made for an absence that soon passes. */
   private static final Duration LONG_ABSENCE = Duration.ofSeconds(10);
+
+  /** The same if the floor outlasts the process, so that a mere restart needs no pledge. */
+  private static final Duration LONG_ABSENCE_WITH_A_FLOOR = Duration.ofMinutes(1);
 
   private static final Duration REVIEW_EVERY = Duration.ofMillis(500);
   private static final Logger LOG = LoggerFactory.getLogger(Pledger.class);
@@ -31,6 +35,7 @@ final class Pledger {
   private final HeldPledges held;
   private final Supplier<Optional<Member>> member;
   private final Set<Integer> beingAsked = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> ticketsDue = ConcurrentHashMap.newKeySet();
   private final Set<Integer> withoutPulse = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Long> absentSinceNanos = new ConcurrentHashMap<>();
   private volatile @Nullable Pledge pledge;
@@ -47,6 +52,11 @@ final class Pledger {
 
   /** Asks both others if one may be absent. It does not wait for them. */
   void review(boolean oneSeemsAbsent) {
+    for (int seat : peers.others()) {
+      if (ticketsDue.remove(seat) || held.takeStartOf(seat)) {
+        Thread.startVirtualThread(() -> renewTicket(seat));
+      }
+    }
     boolean isDue = System.nanoTime() - reviewedNanos > REVIEW_EVERY.toNanos();
     if (isDue
         && (oneSeemsAbsent
@@ -89,7 +99,8 @@ final class Pledger {
       absentSinceNanos.remove(seat);
       withdraw(seat);
     } else if (System.nanoTime() - absentSinceNanos.computeIfAbsent(seat, _ -> askedNanos)
-            > LONG_ABSENCE.toNanos()
+            > (peers.floor().outlastsTheProcess() ? LONG_ABSENCE_WITH_A_FLOOR : LONG_ABSENCE)
+                .toNanos()
         || peers.shuns(seat)
         || (!hasPulse && held.has(peers.thirdSeat(seat)))) {
       make(seat);
@@ -110,12 +121,37 @@ final class Pledger {
    * Must succeed before that seat's answer counts at a barrier. A pledge that it holds binds again.
    */
   synchronized void recall(int witness) throws IOException {
+    if (peers.floor().awaitsTheWordOf(witness)) {
+      askForTicket(witness);
+    }
     ask(witness, out -> out.writeVarint(HeldPledges.RECALL))
         .ifPresent(
             standing -> {
               int absent = peers.thirdSeat(witness);
               peers.shun(absent);
+              peers.floor().forgetTicketAt(absent);
               pledge = new Pledge(absent, witness, standing);
+            });
+  }
+
+  private void renewTicket(int witness) {
+    try {
+      // One that has died again must not hold up a pledge or a recall.
+      var _ = peers.detector().ask(witness);
+      askForTicket(witness);
+    } catch (IOException e) {
+      LOG.debug("{} will ask seat {} for its ticket again", peers, witness, e);
+      ticketsDue.add(witness);
+    }
+  }
+
+  private synchronized void askForTicket(int witness) throws IOException {
+    var _ =
+        ask(
+            witness,
+            out -> {
+              out.writeVarint(HeldPledges.MAKE);
+              out.writeVarint(0);
             });
   }
 
@@ -194,6 +230,7 @@ final class Pledger {
             && running.barrier().covers(own.last())
             && running.barrier().mayFollow(own.term())
             && member.get().equals(Optional.of(running))) {
+          peers.floor().forgetTicketAt(absent);
           pledge = new Pledge(absent, witness, Standing.floor(own.term(), own.last()));
           LOG.info(
               "{} goes on without seat {}, until seat {} knows that it is back",
@@ -230,6 +267,7 @@ final class Pledger {
       awaitsRelease = false;
       isWitnessGivenUp = false;
       peers.shunNobody();
+      ticketsDue.add(returned);
       LOG.info("{} goes on with seat {} again", peers, returned);
     }
   }
@@ -242,6 +280,9 @@ final class Pledger {
         request,
         reply -> {
           ticket = reply.readVarint();
+          if (!peers.shuns(witness)) {
+            peers.floor().noteTicketAt(witness, ticket);
+          }
           return reply.readBool() ? Optional.of(Standing.read(reply)) : Optional.empty();
         });
   }

@@ -66,6 +66,9 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     if (!member.mayStand(ballot)) {
       throw new IOException("this replica may not stand yet");
     }
+    if (!ballot.preVote()) {
+      peers.floor().raise(ballot.term());
+    }
     Ballot.Vote vote =
         ballot.putTo(
             peers,

@@ -1,7 +1,5 @@
 package obligo.storage.raft;
 
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +16,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 public final class RecoveryBarrier {
   private final List<Integer> others;
   private final Map<Integer, Standing> answers = new HashMap<>();
+  private Standing floor = Standing.NOTHING;
 
   public RecoveryBarrier(List<Integer> others) {
     this.others = others;
@@ -28,7 +27,20 @@ public final class RecoveryBarrier {
    * the lowest counts: a seat that has since lost its own disk then holds up no election.
    */
   public synchronized void heard(int seat, Standing answer) {
-    answers.merge(seat, answer, (old, now) -> now.last().compareTo(old.last()) < 0 ? now : old);
+    answers.merge(seat, answer, RecoveryBarrier::lowerOf);
+    floor = answers.values().stream().reduce(Standing.NOTHING, Standing::atLeast);
+  }
+
+  private static Standing lowerOf(Standing old, Standing now) {
+    Standing shorter = now.last().compareTo(old.last()) < 0 ? now : old;
+    long term = Math.min(old.term(), now.term());
+    return new Standing(
+        term, shorter.last(), shorter.phase(), shorter.applied(), shorter.fitToLead());
+  }
+
+  /** Once it is open, this covers all that the replica had promised when it started. */
+  synchronized Standing floor() {
+    return floor;
   }
 
   synchronized List<Integer> unheard() {
@@ -40,7 +52,7 @@ public final class RecoveryBarrier {
   }
 
   public synchronized boolean mayFollow(long leaderTerm) {
-    return isOpen() && leaderTerm >= termFloor();
+    return isOpen() && leaderTerm >= floor.term();
   }
 
   /**
@@ -48,12 +60,12 @@ public final class RecoveryBarrier {
    * how a replica that is behind in terms learns of it, so only its log counts.
    */
   public synchronized boolean mayBack(long term, TermIndex candidateLast, boolean preVote) {
-    return covers(candidateLast) && (preVote || term > termFloor());
+    return covers(candidateLast) && (preVote || term > floor.term());
   }
 
   /** Whether a log that ends there holds all that was committed when this replica started. */
   synchronized boolean covers(TermIndex last) {
-    return isOpen() && last.compareTo(lastOf(answers.values())) >= 0;
+    return isOpen() && last.compareTo(floor.last()) >= 0;
   }
 
   /** Whether that other seat is there, and has answered with a log that is behind nobody's. */
@@ -63,20 +75,5 @@ public final class RecoveryBarrier {
         && answer.phase() != Phase.DOWN
         && covers(answer.last())
         && answer.last().compareTo(ownLast) >= 0;
-  }
-
-  private long termFloor() {
-    long floor = 0;
-    for (Standing answer : answers.values()) {
-      floor = Math.max(floor, answer.term());
-    }
-    return floor;
-  }
-
-  private static TermIndex lastOf(Collection<Standing> answers) {
-    return answers.stream()
-        .map(Standing::last)
-        .max(Comparator.naturalOrder())
-        .orElse(TermIndex.INITIAL_VALUE);
   }
 }

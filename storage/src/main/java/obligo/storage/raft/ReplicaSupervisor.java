@@ -2,11 +2,8 @@ package obligo.storage.raft;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -51,8 +48,8 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
   private final ElectionTimer electionTimer;
   private final Absences absences;
   private final Pledger pledger;
-  private final HeldPledges heldPledges = new HeldPledges();
-  private final Set<Integer> givenUp = ConcurrentHashMap.newKeySet();
+  private final HeldPledges heldPledges;
+  private final BarrierInquiry inquiry;
   private final CountDownLatch closing = new CountDownLatch(1);
 
   // On one latch, each of the two threads would wake the other whenever its own wait ran out.
@@ -79,7 +76,9 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
     this.badSectors = new BadSectors(peers, disk);
     this.succession = new Succession(peers, settings.electionTimeout());
     this.absences = new Absences(peers);
+    this.heldPledges = new HeldPledges(peers.floor());
     this.pledger = new Pledger(peers, heldPledges, this::member);
+    this.inquiry = new BarrierInquiry(peers, pledger);
     this.electionTimer = new ElectionTimer(peers, settings.electionTimeout());
   }
 
@@ -185,7 +184,7 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
   }
 
   public void giveUpOn(int seat) {
-    givenUp.add(seat);
+    inquiry.giveUpOn(seat);
     pledger.giveUpOn(seat);
   }
 
@@ -275,7 +274,7 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
       allowForSlowness(running);
       measureRoom();
       absences.review(running.status());
-      askAround(running);
+      inquiry.review(running);
       pledger.review(running.hasASilentFollower());
       reviewHeadStart(running);
       checkSnapshot(running);
@@ -327,33 +326,6 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
       // A sounder disk should lead, but the only other one that answers may be waiting for this.
       if (isSnapshotDamaged && running.hasASilentFollower()) {
         isSnapshotDamaged = !disk.mendSnapshot();
-      }
-    }
-  }
-
-  private void askAround(Member running) {
-    RecoveryBarrier barrier = running.barrier();
-    if (barrier.covers(running.standing(isFitToLead()).last())) {
-      givenUp.clear();
-      return;
-    }
-    boolean leaderless = running.status().leaderSeat().isEmpty();
-    List<Integer> seats = barrier.isOpen() && leaderless ? peers.others() : barrier.unheard();
-    for (int seat : seats) {
-      try {
-        if (barrier.unheard().contains(seat)) {
-          pledger.recall(seat);
-        }
-        barrier.heard(seat, Standing.ask(peers, seat));
-      } catch (IOException e) {
-        // It is asked again in the next round, and the status shows who waits at the barrier.
-        Optional<Standing> pledged = pledger.floorWith(seat);
-        if (pledged.isPresent() && barrier.unheard().contains(seat)) {
-          barrier.heard(seat, pledged.get());
-        } else if (givenUp.remove(seat)) {
-          LOG.warn("{} goes on without seat {}, on the operator's word", peers, seat);
-          barrier.heard(seat, Standing.NOTHING);
-        }
       }
     }
   }

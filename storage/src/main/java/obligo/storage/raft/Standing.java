@@ -22,6 +22,11 @@ public record Standing(long term, TermIndex last, Phase phase, long applied, boo
     return new Standing(term, last, Phase.DOWN, -1, false);
   }
 
+  /** A floor with the later of the two terms, and the later of the two entries. */
+  Standing atLeast(Standing other) {
+    return floor(Math.max(term, other.term), last.compareTo(other.last) < 0 ? other.last : last);
+  }
+
   static Standing ask(Peers peers, int seat) throws IOException {
     return peers.ask(seat, Peers.Call.STANDING, _ -> {}, Standing::read);
   }

@@ -25,7 +25,8 @@ class FailureDetectorTest {
                 public int slowdown() {
                   return 25;
                 }
-              })
+              },
+              Floor.inTheHeap())
           .detector();
 
   @Test
