@@ -143,6 +143,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Reading a topic's message by the settings of its time](reading-by-the-settings-of-its-time.md)
 - [Pipelining appends](pipelining-appends.md)
 - [Narrow links](narrow-links.md)
+- [A floor in the machine's memory](a-floor-in-memory.md)
 - [Catching up in the room that running needs](catching-up-in-place.md)
 - [The fixed cost of replication](the-fixed-cost-of-replication.md)
 - [Checking packed and pipelined replication](checking-replication.md)

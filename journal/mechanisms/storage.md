@@ -104,7 +104,7 @@ backs no candidate, itself included, whose log is behind theirs. It serves no re
 Nothing acknowledged is lost if **one disk of the three** is lost, rolled back or damaged at a time: a second may
 fail once the first has caught up. All three may crash or lose power at once.
 
-The price: with one member dead, a second that restarts waits at the gate, and the group stops, unless it has left a [pledge](../bugs/p6-one-dead-and-one-restart.md) with the third. `status` and a ledger's 503 then name both. If the dead one was [lost with its site](../../docs/runbook.md#a-site-is-lost), `lose-site` ends the wait for good. Otherwise there are three ways on.
+The price: with one member dead, a second that restarts waits at the gate, and the group stops, unless it still has its [floor](../a-floor-in-memory.md) or has left a [pledge](../bugs/p6-one-dead-and-one-restart.md) with the third. `status` and a ledger's 503 then name both. If the dead one was [lost with its site](../../docs/runbook.md#a-site-is-lost), `lose-site` ends the wait for good. Otherwise there are three ways on.
 
 | do this | risk |
 | --- | --- |
