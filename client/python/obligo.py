@@ -85,10 +85,12 @@ class Client:
         body = _lines(records)
         query = {"writer": writer, "until": None if body else _now()}
         query["last"] = "true" if last else None
-        key = {"Idempotency-Key": str(uuid.uuid4())}
+        headers = {"Idempotency-Key": str(uuid.uuid4())}
         deadline = time.monotonic() + self._patience
-        with self._in_order((os.getpid(), node, writer), _HELD_UP_S if body and not last else -math.inf, deadline):
-            return self._ask(_path(node, "events"), query, body, deadline, **key)
+        with self._in_order((os.getpid(), node, writer), _HELD_UP_S if body and not last else -math.inf, deadline) as lead_s:
+            if lead_s:
+                headers["Obligo-Overtakes-Ms"] = str(math.ceil(1000 * lead_s))
+            return self._ask(_path(node, "events"), query, body, deadline, **headers)
 
     def _ask(self, path: str, query: dict, body: Optional[bytes], deadline: float, **headers: str) -> dict:
         while True:
@@ -121,17 +123,25 @@ class Client:
                 timeout = min(2 * timeout, _POST_TIMEOUT_S + len(body) / _SLOWEST_BYTES_A_SECOND)
 
     @contextlib.contextmanager
-    def _in_order(self, sender: tuple, held_up_s: float, deadline: float) -> Iterator[None]:
-        """Waits for the sender's earlier posts that have been under way for so long."""
+    def _in_order(self, sender: tuple, held_up_s: float, deadline: float) -> Iterator[float]:
+        """Waits for the sender's earlier posts that have been under way for so long.
+
+        Gives by how many seconds this one is younger than the oldest that it may still overtake, or 0.
+        """
+        lead_s = 0.0
         done, began = threading.Event(), time.monotonic()
         self._under_way[done] = sender, began
         try:
             for earlier, (its_sender, since) in self._under_way.copy().items():
                 if earlier is done:
                     break
-                if its_sender == sender and began - since > held_up_s and not earlier.wait(deadline - time.monotonic()):
+                if its_sender != sender:
+                    continue
+                if began - since <= held_up_s:
+                    lead_s = max(lead_s, began - since)
+                elif not earlier.wait(deadline - time.monotonic()):
                     raise Unavailable("an earlier post of this writer has no answer")
-            yield
+            yield lead_s
         finally:
             del self._under_way[done]
             done.set()

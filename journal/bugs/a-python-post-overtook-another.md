@@ -10,13 +10,21 @@ Found by a model that tested the clients after a4497286.
 
 **Tests.** `PythonClientTest.noPostOvertakesOneOfItsWriterThatIsHeldUp`.
 
-**What is left (K11).** Posts with records can still overtake each other by half a second, which the lateness must cover. `PythonClientTest.norDoesOneWithRecords` shows it. An empty post and a last one now wait for all before them, since they are promises, and waiting costs them nothing.
+## The last half second (K11)
 
-For the others these ways were weighed, and none was built:
+Posts with records could still overtake each other by half a second, so a shorter lateness made events late. An empty post and a last one wait for all before them, since they are promises, and waiting costs them nothing.
 
-| way | why not |
+**Fix.** A post says in `Obligo-Overtakes-Ms` by how much it is younger than its writer's oldest that has no answer. The source takes a named or steady writer to have come so much less far than the post's records. A header was chosen since an earlier release ignores it, where it would refuse a new part of the query.
+
+**Tests.** `LiveSourceTest.aPostThatSaysItOvertakesAnotherSealsNoEpochOfThatOne`, and `PythonClientTest.oneWithRecordsMakesNoEventOfAnEarlierOneLate`, which goes through a relay to a real source. That replaces the marked test, which demanded that posts keep their order. They need not.
+
+**Cost.** While a writer's posts overlap, its seals come later by about one round trip, and at most by half a second. That was not measured. A writer that `"any"` does not know yet is still covered only by the lateness.
+
+Only the last of these ways was built:
+
+| way | why or why not |
 | --- | --- |
 | one post at a time | Each call waits a round trip for every other thread. By arrival, and at a writer that `"any"` does not know yet, that delay itself makes verdicts false, with no fault. |
 | join the waiting posts into one | The answer counts what was late or repeated for the whole post, so a call could not return its own counts. One bad record would refuse the others. |
 | a shorter wait | It only moves the threshold, and brings the first row's cost to distant clusters. |
-| say in each post how old the oldest one under way is | This would work, and is left to try. It adds to the API. |
+| say in each post how old the oldest one under way is | Chosen. It adds to the API. |

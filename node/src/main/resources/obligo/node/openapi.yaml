@@ -42,6 +42,7 @@ paths:
         - {name: until, in: query, description: "A time in ISO 8601, or in the source's unit. An exact writer promises that no later post has a record before it. Any other says that it then had nothing more to send, and a named one's empty post must have it.", schema: {type: string}}
         - {name: last, in: query, description: "This writer will post no more, so a source of exact writers, or of any, stops waiting for it. An exact writer cannot come back.", schema: {type: boolean, const: true}}
         - {name: bad, in: query, description: "Refuse this post if it has a bad record, even if the source would leave a gap for that.", schema: {type: string, const: refuse}}
+        - {name: Obligo-Overtakes-Ms, in: header, description: "How much earlier this writer began the oldest of its posts that have no answer yet. A writer that is not exact has then come so much less far than this post's records.", schema: {type: integer, format: int64, minimum: 0}}
         - {name: gap, in: query, description: "Events of any writer may have been lost, so the open epochs up to now end as gaps. With seq, only those between this writer's last until and this one.", schema: {type: boolean, const: true}}
       requestBody:
         description: >-

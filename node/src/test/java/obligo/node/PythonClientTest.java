@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import obligo.golden.Installed;
-import obligo.golden.KnownBug;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Settings;
 import org.junit.jupiter.api.Test;
@@ -113,6 +112,48 @@ class PythonClientTest {
       first.join(), second.join()
       """;
 
+  /**
+   * One thread's post is held up until the node has sealed all that it will after another's, which
+   * is a second younger by its record and by the client's clock.
+   */
+  private static final String HELD_UP =
+      """
+      import datetime, json, math, threading, time, types, obligo
+      obligo._HELD_UP_S = 1000
+      client = obligo.Client("%s", "%s")
+      def position():
+          try:
+              with client._open(0, "/v1/status", {}, None, 10) as answer:
+                  return json.load(answer)["nodes"][0]["position"]["epoch"]
+          except (OSError, TypeError):
+              return 0
+      def post(n, at):
+          return client.post("a", [{"type": "ask", "id": n, "ts": at}], "w")
+      client.post("a", [], "w")
+      first_at = obligo._now() + datetime.timedelta(seconds=1)
+      second_at = first_at + datetime.timedelta(seconds=1)
+      while obligo._now() < second_at:
+          time.sleep(0.05)
+      began, released, counts, ask = threading.Event(), threading.Event(), [], client._ask
+      def held_up(*arguments, **headers):
+          began.set()
+          released.wait()
+          return ask(*arguments, **headers)
+      obligo.time = types.SimpleNamespace(sleep=time.sleep, monotonic=lambda: 0)
+      client._ask = held_up
+      first = threading.Thread(target=lambda: counts.append(post(1, first_at)))
+      first.start()
+      began.wait()
+      client._ask = ask
+      obligo.time.monotonic = lambda: 1
+      post(2, second_at)
+      while position() < math.floor(first_at.timestamp() * 10) - 2:
+          time.sleep(0.05)
+      released.set()
+      first.join()
+      print("late", counts[0]["late"])
+      """;
+
   @Test
   void threadsLeaveAFailingProcessTogetherAndEachPostKeepsItsKey() throws Exception {
     assertThat(outputOf(TWO_THREADS)).containsExactly("2 2 True");
@@ -157,11 +198,15 @@ class PythonClientTest {
   }
 
   @Test
-  @KnownBug(value = "K11", fails = "the order of the posts")
-  void norDoesOneWithRecords() throws Exception {
-    assertThat(outputOf(OVERTAKING.formatted("[{}]")))
-        .as("the order of the posts")
-        .containsExactly("first", "second");
+  void oneWithRecordsMakesNoEventOfAnEarlierOneLate(@TempDir Path folder) throws Exception {
+    String source =
+        "{'from': 'http', 'at': 'a', 'time': '/ts', 'id': '/id', 'lateness': '100ms', 'writers': ['w']}";
+    try (LocalServers cluster = LocalServers.withSources(folder, source).startAll()) {
+      Deployment deployment = cluster.deployment();
+      String relay = deployment.process("log-0").url(deployment.settings()).toString();
+
+      assertThat(outputOf(HELD_UP.formatted(relay, cluster.token))).containsExactly("late 0");
+    }
   }
 
   @Test

@@ -60,7 +60,7 @@ final class AnyWriters extends GuessedWriters {
       posted(
           post.writer(),
           post.arrivedMs(),
-          statedMs,
+          post.reachedBy(statedMs),
           counts.repeated() > 0 && counts.saved() == 0,
           nowMs);
     }

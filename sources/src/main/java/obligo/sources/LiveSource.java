@@ -40,6 +40,7 @@ public final class LiveSource {
    *     numbered: of its own writer, since its last {@code until}
    * @param isLast whether its writer will post no more
    * @param key by which it is known if it is sent again. A numbered one's is a digest of its body
+   * @param overtakesMs a post that its writer began so much earlier may still be on its way
    */
   public record Post(
       String writer,
@@ -49,7 +50,21 @@ public final class LiveSource {
       boolean declaresGap,
       boolean isLast,
       SourceRecord.@Nullable Id key,
-      @Nullable Numbered numbered) {
+      @Nullable Numbered numbered,
+      long overtakesMs) {
+    /** One that overtakes none, as far as its writer has said. */
+    public Post(
+        String writer,
+        List<SourceRecord> records,
+        long arrivedMs,
+        long untilMs,
+        boolean declaresGap,
+        boolean isLast,
+        SourceRecord.@Nullable Id key,
+        @Nullable Numbered numbered) {
+      this(writer, records, arrivedMs, untilMs, declaresGap, isLast, key, numbered, 0);
+    }
+
     /** One that is not an exact writer's. */
     public Post(
         String writer,
@@ -73,7 +88,18 @@ public final class LiveSource {
     }
 
     Post with(List<SourceRecord> others, SourceRecord.@Nullable Id otherKey) {
-      return new Post(writer, others, arrivedMs, untilMs, declaresGap, isLast, otherKey, numbered);
+      return new Post(
+          writer, others, arrivedMs, untilMs, declaresGap, isLast, otherKey, numbered, overtakesMs);
+    }
+
+    public Post overtaking(long ms) {
+      return new Post(
+          writer, records, arrivedMs, untilMs, declaresGap, isLast, key, numbered, Math.max(0, ms));
+    }
+
+    /** How far its writer has come, if it states that time. */
+    long reachedBy(long statedMs) {
+      return Math.max(0, statedMs - overtakesMs);
     }
 
     /** The greatest time in its records, or 0. */

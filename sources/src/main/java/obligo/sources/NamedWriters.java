@@ -31,7 +31,7 @@ final class NamedWriters extends GuessedWriters {
 
   @Override
   void reached(Post post, long newestMs, RecordCounts counts, long nowMs) {
-    state.frontiers.wrote(post.writer(), newestMs);
+    state.frontiers.wrote(post.writer(), post.reachedBy(newestMs));
     state.frontiers.isAlive(post.writer(), post.untilMs());
   }
 

@@ -23,6 +23,7 @@ import obligo.model.Schema;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LiveSourceTest {
   private static final String ANY = "'lateness': '2s', 'writers': 'any'";
@@ -37,6 +38,28 @@ class LiveSourceTest {
     node.runUntil(21_000);
     assertThat(node.sealedEvents()).containsExactly("3@0", "2@100", "4@100", "5@100", "1@100");
     assertThat(node.sealedUntilMs()).isEqualTo(3_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"['a']", "'any'"})
+  void aPostThatSaysItOvertakesAnotherSealsNoEpochOfThatOne(String writers) {
+    var node = new TestNode("'lateness': '100ms', 'writers': " + writers);
+    for (long timeMs = 100; timeMs <= 10_000; timeMs += 100) {
+      node.runUntil(timeMs);
+      node.post("a", sale(timeMs, timeMs));
+    }
+    node.runUntil(10_500);
+    node.postOvertaking("a", 450, sale(2, 10_500));
+    node.runUntil(10_900);
+
+    assertThat(node.post("a", sale(1, 10_050)).late()).as("late events").isZero();
+
+    for (long timeMs = 11_000; timeMs <= 30_000; timeMs += 500) {
+      node.runUntil(timeMs);
+      node.post("a", "");
+    }
+    assertThat(node.sealedEvents()).endsWith("1@10000", "2@10500");
+    assertThat(node.gaps()).isEmpty();
   }
 
   @Test

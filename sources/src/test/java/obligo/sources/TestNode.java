@@ -114,6 +114,11 @@ final class TestNode {
     return take(writer, lines, saysUntil ? Shop.NOON_MS + nowMs : 0, declaresGap);
   }
 
+  void postOvertaking(String writer, long overtakesMs, String lines) {
+    var _ =
+        take(new LiveSource.Post(writer, read(lines), clock(), 0, false).overtaking(overtakesMs));
+  }
+
   /** An empty post that was sent at that time arrives. */
   void deliverEmptyPost(String writer, long sentMs) {
     var _ = take(writer, "", Shop.NOON_MS + sentMs, false);

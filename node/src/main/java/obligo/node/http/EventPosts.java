@@ -41,6 +41,8 @@ final class EventPosts {
   /** The header by which a post whose records have no ids is known when it is sent again. */
   static final String KEY = "Idempotency-Key";
 
+  static final String OVERTAKES = "Obligo-Overtakes-Ms";
+
   /** How long the start of a refused post is waited for. */
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
@@ -261,7 +263,9 @@ final class EventPosts {
                 (records, schema) -> {
                   SourceRecord.Id key = key(request, body, settings.source(), records).orElse(null);
                   LiveSource.Post post =
-                      query.post(records, key, arrival.arrivedMs(), host.clock().laterMs());
+                      query
+                          .post(records, key, arrival.arrivedMs(), host.clock().laterMs())
+                          .overtaking(Ingest.number(request, OVERTAKES).orElse(0));
                   DisputedClocks.requireTimely(post, settings.source(), host.clock());
                   return arrival.save(post, Tokens.fingerprint(request.token()), settings, schema);
                 });

@@ -80,7 +80,7 @@ final class Ingest {
     }
   }
 
-  private static OptionalLong number(Request request, String header) {
+  static OptionalLong number(Request request, String header) {
     Optional<String> text = request.header(header);
     if (text.isPresent() && !NUMBER.matcher(text.get()).matches()) {
       throw Problem.badRequest(header + " must be a whole number");

@@ -20,6 +20,7 @@ final class PassedHeaders {
           "Content-Type",
           "Content-Encoding",
           EventPosts.KEY,
+          EventPosts.OVERTAKES,
           ClockHeaders.LEAD,
           BatchRequest.FIELDS_KEPT,
           BatchRequest.PIPELINED);
