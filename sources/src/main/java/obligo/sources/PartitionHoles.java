@@ -27,6 +27,10 @@ final class PartitionHoles {
   private final List<LostTimes.Span> found = new ArrayList<>();
   private final SettingsByTime settings;
   private final long beginningMs;
+
+  /** Whether it has messages from before the cluster, though none that was read had a time. */
+  private final boolean hasAnUnreadPast;
+
   private Rhythm rhythm;
   private int leaderEpoch;
   private long electedMs;
@@ -42,6 +46,7 @@ final class PartitionHoles {
     leaderEpoch = offsets.of(partition).leaderEpoch();
     latenessMs = live.latenessMs();
     beginningMs = source.times().startMs(live.context().firstEpoch());
+    hasAnUnreadPast = offsets.of(partition).offset() > 0 && live.sealedUntilMs() <= beginningMs;
   }
 
   /** What follows was written under that leadership. */
@@ -68,6 +73,9 @@ final class PartitionHoles {
       long keptMs = source.requireKafka().maxOutageMs() + source.timing().retryMs();
       boolean wasSteady = rhythm.isSteady();
       boolean isLoss = rhythm.reachedMs() > 0 && leapsTo(timeMs);
+      if (!isLoss && lacksTheFirstTicksBefore(timeMs)) {
+        found.add(new LostTimes.Span(beginningMs, timeMs + latenessMs));
+      }
       // Producers drop either the oldest of what they kept for the new leader, or the newest.
       if (!isLoss && !wasSteady && rhythm.reachedMs() - keptMs < electedMs) {
         doubtOverdueRecordsBefore(timeMs);
@@ -107,6 +115,15 @@ final class PartitionHoles {
     return isLoss;
   }
 
+  /** Of a hole that began before the cluster did, the rest counts. */
+  private boolean lacksTheFirstTicksBefore(long timeMs) {
+    Source.Kafka kafka = settings.at(beginningMs).requireKafka();
+    return rhythm.reachedMs() < beginningMs
+        && (rhythm.reachedMs() > 0 || hasAnUnreadPast)
+        && awaitsTicks(kafka)
+        && timeMs - beginningMs > safeMs(kafka);
+  }
+
   /** A change of settings within a hole excuses only its own side, and does not halve the hole. */
   private Optional<LostTimes.Span> unexcusedBefore(long timeMs) {
     List<Period> strict =
@@ -139,17 +156,18 @@ final class PartitionHoles {
 
   private boolean isLong(long holeMs, Source source) {
     Source.Kafka kafka = source.requireKafka();
-    long safeMs = kafka.surelyKeptMs() > 0 ? kafka.surelyKeptMs() : THREE_TICKS_MS;
-    return mustTick(kafka) ? holeMs > safeMs : rhythm.suggestsALoss(holeMs, safeMs);
+    // With ticks, it need not have been steady, nor on time.
+    return awaitsTicks(kafka) && rhythm.reachedMs() >= beginningMs
+        ? holeMs > safeMs(kafka)
+        : rhythm.suggestsALoss(holeMs, safeMs(kafka));
   }
 
-  /**
-   * Then it need not have been steady, nor on time. What lies before the cluster does not count.
-   */
-  private boolean mustTick(Source.Kafka kafka) {
-    return kafka.ticks() == Source.Ticks.WRITTEN
-        && !kafka.cutsIdle()
-        && rhythm.reachedMs() >= beginningMs;
+  private static long safeMs(Source.Kafka kafka) {
+    return kafka.surelyKeptMs() > 0 ? kafka.surelyKeptMs() : THREE_TICKS_MS;
+  }
+
+  private static boolean awaitsTicks(Source.Kafka kafka) {
+    return kafka.ticks() == Source.Ticks.WRITTEN && !kafka.cutsIdle();
   }
 
   private boolean isExcused(Source source) {

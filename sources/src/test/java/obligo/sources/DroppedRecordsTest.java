@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import obligo.golden.KnownBug;
 import obligo.sources.TopicPost.Brokers;
 import obligo.sources.TopicPost.Description;
 import obligo.sources.TopicPost.Message;
@@ -259,6 +260,41 @@ class DroppedRecordsTest {
     }
     readUntil(200_000, 1000);
     assertGapFrom100sTo(125_000);
+  }
+
+  @ParameterizedTest(name = "{0}, from {1} s on: {2}")
+  @CsvSource({"true, 30, true", "true, 2, false", "false, 30, false"})
+  void aHoleInTicksThatBeganBeforeTheClusterCountsFromItsBeginning(
+      boolean ticks, long second, boolean isAGap) {
+    begin(TOPIC + ", 'ticks': " + ticks);
+    writeTicks(-20_000, -20_000);
+    writeTicks(1000 * second, 60_000);
+    readUntil(200_000, 1000);
+    assertThat(node.sealedUntilMs()).isGreaterThan(60_000);
+    assertThat(node.gaps().contains(15_000L)).isEqualTo(isAGap);
+    assertThat(node.gaps()).allMatch(it -> isAGap && it < 40_000);
+  }
+
+  @Test
+  void evenIfTheLastTickIsTooOldToBeRead() {
+    node = new TestNode(TOPIC + ", 'ticks': true");
+    node.runUntil(60_000);
+    writeTicks(-600_000, -600_000);
+    node.feed(1, List.of());
+    node.feed(1, List.of(Part.leap(0, TopicPost.NO_OFFSET, 1, false)));
+    writeTicks(30_000, 60_000);
+    readUntil(200_000, 1000);
+    assertThat(node.gaps()).contains(15_000L).allMatch(it -> it < 40_000);
+  }
+
+  @Test
+  @KnownBug(value = "first-tick", fails = "the time before the first tick")
+  void orIfThereHasNeverBeenOne() {
+    begin(TOPIC + ", 'ticks': true");
+    writeTicks(30_000, 60_000);
+    readUntil(200_000, 1000);
+    assertThat(node.sealedUntilMs()).isGreaterThan(60_000);
+    assertThat(node.gaps()).as("the time before the first tick").contains(15_000L);
   }
 
   @Test
