@@ -37,6 +37,9 @@ _HELD_UP_S = 0.5
 # A process answers within 6 s, and then reports a read's progress every 2 s.
 _READ_TIMEOUT_S = 10
 
+# A clock that gains more than this on the elapsed time has leapt.
+_SLIGHT_STEP_S = 0.1
+
 _POST_BYTES = 1 << 20
 _POST_BYTES_AFTER_A_SLOW_ONE = 32 << 10
 _BUFFER_BYTES = 64 << 20
@@ -275,6 +278,7 @@ class WallClockWriter:
         self._waiting: collections.deque = collections.deque()
         self._waiting_bytes = 0
         self._latest = self._writer.until or _UNIX_EPOCH
+        self._ticked = -math.inf
         self._is_open = True
         self._is_ending = False
         self._failure: Optional[BaseException] = None
@@ -345,8 +349,13 @@ class WallClockWriter:
         return self._writer.until
 
     def _tick(self) -> datetime.datetime:
-        """The present time, which never goes back."""
-        self._latest = max(_now(), self._latest + _MICROSECOND)
+        """The present time, which never goes back. What the clock leaps over is a gap, since it may yet come."""
+        # In this order, a pause between the readings does not look like a leap.
+        ticked, now = time.monotonic(), _now()
+        if (now - self._latest).total_seconds() > time.monotonic() - self._ticked + _SLIGHT_STEP_S:
+            self._lose(now)
+        self._ticked = ticked
+        self._latest = max(now, self._latest + _MICROSECOND)
         return self._latest
 
     def _spelling(self, at: datetime.datetime) -> Any:

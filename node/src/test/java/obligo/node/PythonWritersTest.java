@@ -93,6 +93,20 @@ class PythonWritersTest {
   }
 
   @Test
+  void theTimeThatItsClockLeapsOverIsAGap() throws IOException {
+    String program =
+        """
+        right = obligo._now
+        with obligo.WallClockWriter(client, "a", "w", heartbeat=100) as writer:
+            for lead in 0, 8, 0, 0, 16:
+                obligo._now = lambda: right() + datetime.timedelta(seconds=lead)
+                writer.write({}).result()
+        """;
+    assertThat(PythonClientTest.outputOf(NODE + program))
+        .startsWith("1 0 False", "2 1 False", "3 1 True", "4 1 True", "5 1 False", "6 1 True");
+  }
+
+  @Test
   void aRecordThatWaitsForRoomKeepsTheTimeOfItsCall() throws IOException {
     String program =
         """
