@@ -92,7 +92,7 @@ Events that were nothing but such uuids would take nearly twice the collector's 
 | to stop packing whenever a follower is behind | A narrow link puts it behind too, and would get more bytes just then |
 | **a budget of time, and beyond it as it is** | Chosen. Followers could always read such entries |
 
-`PackingBudget` gives a stream a tenth of the time that passes, with its waits for a core. At a debt of 150 ms the stream stops packing until all is repaid, so it packs in long stretches. A follower that is more starved than its leader raises the price by their ratio, which the pulses tell. The shared stream goes by [the quicker follower](bugs/a-starved-follower-unpacked-the-others-copies.md).
+`PackingBudget` gives a stream a tenth of the time that passes, with its waits for a core. At a debt of 150 ms the stream stops packing until all is repaid, so it packs in long stretches. A long wait [earns a credit](bugs/a-backlog-behind-a-narrow-link-goes-partly-unpacked.md) for the entries that follow it at once. A follower that is more starved than its leader raises the price by their ratio, which the pulses tell. The shared stream goes by [the quicker follower](bugs/a-starved-follower-unpacked-the-others-copies.md).
 
 **What it costs.** Unpacked copies take two to four times the bytes. Healthy Meridian at full size reaches the budget at its busiest nodes, and its total share went from 62% to 74% in one run.
 A node whose packing needs over a tenth of the time, and whose link carries its copies only if they are packed, now falls behind. We did not build that case. `check --sample` predicts packed copies.

@@ -18,9 +18,18 @@ final class PackingBudget {
    */
   private static final long MOST_DEBT_NANOS = Duration.ofMillis(150).toNanos();
 
+  /**
+   * A wait for the link pays for the window of entries that then goes at once. The credit runs down
+   * while nothing is packed, so a steady stream saves none up for a burst.
+   */
+  private static final long MOST_CREDIT_NANOS = 3 * MOST_DEBT_NANOS;
+
   private final LongSupplier nanoTime;
   private final IntSupplier followersSlowdown;
-  private long debtNanos;
+
+  /** It is negative for a credit. A new stream may begin with a full window. */
+  private long debtNanos = -MOST_DEBT_NANOS;
+
   private long countedNanos;
   private boolean isRepaying;
 
@@ -36,20 +45,23 @@ final class PackingBudget {
 
   /** Whether there is time to pack an entry. If so, {@link #end} must follow that. */
   boolean tryBegin() {
-    count(0);
+    long waited = takePassedNanos();
+    long before = debtNanos < 0 ? Math.min(0, debtNanos + waited) : debtNanos;
+    debtNanos = Math.max(-MOST_CREDIT_NANOS, before - waited / PASSED_FOR_EACH_SPENT);
     isRepaying = isRepaying && debtNanos > 0;
     return !isRepaying;
   }
 
   void end() {
-    count(followersSlowdown.getAsInt());
+    long spent = takePassedNanos();
+    long cost = followersSlowdown.getAsInt() * spent - spent / PASSED_FOR_EACH_SPENT;
+    debtNanos = Math.min(MOST_DEBT_NANOS, debtNanos + cost);
     isRepaying = debtNanos == MOST_DEBT_NANOS;
   }
 
-  private void count(int price) {
+  private long takePassedNanos() {
     long passed = nanoTime.getAsLong() - countedNanos;
     countedNanos += passed;
-    debtNanos =
-        Math.clamp(debtNanos + price * passed - passed / PASSED_FOR_EACH_SPENT, 0, MOST_DEBT_NANOS);
+    return passed;
   }
 }

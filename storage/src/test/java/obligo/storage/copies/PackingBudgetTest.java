@@ -2,7 +2,6 @@ package obligo.storage.copies;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import obligo.golden.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class PackingBudgetTest {
@@ -35,7 +34,6 @@ class PackingBudgetTest {
   }
 
   @Test
-  @KnownBug(value = "window-at-once", fails = "the entries that are packed")
   void soIsOneThatLeavesAWindowAtATime() {
     var marks = new StringBuilder();
     for (int window = 0; window < 10; window++) {
@@ -44,6 +42,14 @@ class PackingBudgetTest {
     }
 
     assertThat(marks).as("the entries that are packed").doesNotContain("-");
+  }
+
+  @Test
+  void aSteadyStreamSavesUpNothingForABurst() {
+    nowMs += 60_000;
+    var _ = pack(100, 1, 99);
+
+    assertThat(pack(20, 20, 0)).matches("p{8,9}-+");
   }
 
   @Test
