@@ -8,6 +8,8 @@ Found by a model that tested the core at 32e096cd.
 
 **Fix.** Until it has heard them, a batch that seems to be over `max_epoch_instances` gets 503, and what was counted is not remembered. An epoch that 5,000 rules could put over the limit waits for the rules, for up to 5 s.
 
-**Tests.** `LimitsAfterAFailoverTest` fails without the fix.
+**Second fix.** After that wait it still counted by the first rules, since ledgers must be served without the log. It now counts by the newest rules that any replica in its process has heard of, which `KnownSources` followed already where there were sources.
 
-**Cost, and what is left.** If the log is away during a failover, epochs of over 800 events are refused for 5 s more. After that they are counted by the first rules, since ledgers must be served without the log, so the limit may be exceeded.
+**Tests.** Each test of `LimitsAfterAFailoverTest` fails without its fix.
+
+**Cost, and what is left.** If the log is away during a failover, epochs of over 800 events are refused for 5 s more. A process that has itself started since the log went away knows only the first rules, unless the cluster has sources, so there the limit may be exceeded.

@@ -42,6 +42,33 @@ class LimitsAfterAFailoverTest {
     }
   }
 
+  @Test
+  void andCountsByTheRulesThatItsProcessHasHeardOfWhileTheLogIsAway(@TempDir Path folder)
+      throws IOException {
+    var limits = new IngestLimits(100, 1, 10, IngestLimits.DEFAULT.maxLeadEpochs(), 1);
+    String twice = LocalServers.RULES + "rule too on q: ask at all expect reply(id == q.id) at c";
+    String six =
+        "{'node':'a','epoch':1000,'events':[%s]}"
+            .formatted(String.join(",", Collections.nCopies(6, "{'type':'ask','id':1}")));
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT.withLimits(limits)).startAll()) {
+      var change = NewFieldsTest.post(cluster, 1, twice, "'a', 'b', 'c'", /* isDryRun= */ false);
+      assertThat(change.statusCode()).as(change.body()).isEqualTo(200);
+      for (String node : List.of("a", "b", "c")) {
+        cluster.postToLeader("{'node':'%s','epoch':0,'through':999}".formatted(node));
+        var known = cluster.server(node).host().cluster().knownSources();
+        Await.until(node + " has heard", () -> known.newestRules().version() == 2);
+      }
+      assertThat(cluster.postToLeader(six).statusCode()).isEqualTo(413);
+
+      cluster.stopAtOnce(List.of("log-0", "log-1", "log-2"));
+      cluster.stop("a");
+      String one = "{'node':'a','epoch':1000,'end':'more','events':[{'type':'ask','id':1}]}";
+      assertThat(cluster.postToLeader(one).statusCode()).isEqualTo(200);
+
+      assertThat(bodies(cluster, six)).contains("the rules");
+    }
+  }
+
   private static String bodies(LocalServers cluster, String batch) {
     List<String> bodies =
         Stream.of("b", "c").map(it -> cluster.post(it, batch)).map(HttpResponse::body).toList();

@@ -6,9 +6,16 @@ import obligo.sources.SourceHistory;
 /** The sources under the newest rules that a process has heard of. Any thread may call it. */
 public final class KnownSources {
   private volatile SourceHistory history;
+  private volatile Rulebook newestRules;
 
   KnownSources(SourceHistory atBirth) {
     history = atBirth;
+    newestRules = atBirth.rulebook();
+  }
+
+  /** Those rules, even if the cluster has no source. They may have been changed again since. */
+  public Rulebook newestRules() {
+    return newestRules;
   }
 
   public SourceHistory history() {
@@ -19,7 +26,10 @@ public final class KnownSources {
   public SourceHistory follow(Rulebook heard) {
     if (isNews(heard)) {
       synchronized (this) {
-        history = isNews(heard) ? history.under(heard) : history;
+        if (isNews(heard)) {
+          history = history.sources().isEmpty() ? history : history.under(heard);
+          newestRules = heard;
+        }
       }
     }
     return history;
@@ -28,10 +38,10 @@ public final class KnownSources {
   /** The control log has lost its records, so versions may have been undone. */
   public synchronized void forget() {
     history = history.atBirth();
+    newestRules = history.rulebook();
   }
 
   private boolean isNews(Rulebook heard) {
-    SourceHistory known = history;
-    return !known.sources().isEmpty() && !known.rulebook().has(heard.version(), heard.id());
+    return !newestRules.has(heard.version(), heard.id());
   }
 }

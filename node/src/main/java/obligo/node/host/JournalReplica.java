@@ -570,7 +570,10 @@ public final class JournalReplica extends Replica {
         settings.limits(),
         () -> settings.timetable().epochAt(System.currentTimeMillis(), epochMs),
         epoch -> {
-          Rulebook known = rulebook();
+          Rulebook known =
+              core.standing()
+                  .map(Standing::rulebook)
+                  .orElseGet(cluster.knownSources()::newestRules);
           Rulebook.Version version = known.inForceAt(cluster.offset().internal(epoch));
           return byVersion
               .computeIfAbsent(

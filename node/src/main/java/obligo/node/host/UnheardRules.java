@@ -9,7 +9,7 @@ import obligo.storage.Outcome;
 
 /**
  * A journal's new leader saves batches before its monitor has heard the rules, and until then can
- * count their instances only by the first version.
+ * count their instances only by those that its process has last heard of.
  */
 final class UnheardRules {
   static final String WHY =
