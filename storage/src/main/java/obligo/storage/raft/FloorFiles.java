@@ -83,7 +83,7 @@ public final class FloorFiles {
         Files.createSymbolicLink(link, target);
       }
       return Optional.of(new Place(link, head(former.getLong(0), boot), head(mark, boot)));
-    } catch (IOException | UnsupportedOperationException e) {
+    } catch (IOException | IllegalArgumentException | UnsupportedOperationException e) {
       warn(e);
       return Optional.empty();
     }
