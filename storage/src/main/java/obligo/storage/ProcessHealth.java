@@ -19,14 +19,9 @@ public interface ProcessHealth {
     return 1;
   }
 
-  /** The same for most of that time, and not at its worst. It falls sooner after an overload. */
-  default int usualSlowdown() {
+  /** The same for most of that time and just now, so it falls as soon as an overload ends. */
+  default int steadySlowdown() {
     return slowdown();
-  }
-
-  /** Whether its machine would still have room if it took over the work of another process. */
-  default boolean hasAmpleRoom() {
-    return false;
   }
 
   /** Whether its code is compiled, so that it could take over a monitor under load. */

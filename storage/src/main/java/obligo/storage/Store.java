@@ -190,6 +190,8 @@ public final class Store implements AutoCloseable {
     Replica replica = new Replica(settings, peers, directory, () -> diskHealth().slowSync());
     replicas.put(group.participant(), replica);
     replica.setAside(isAside);
+    peers.keepsUpWhile(
+        () -> replicas.values().stream().noneMatch(it -> it.supervisor().isBehind()));
     T machines = front.apply(replica);
     replica
         .supervisor()

@@ -52,8 +52,13 @@ final class Cluster<R> implements AutoCloseable {
   /** So long does a replica's disk take to save a vote. */
   volatile long voteSavingMs;
 
-  /** The seats whose probes find that a sync takes 150 ms. */
+  /**
+   * The seats whose syncs take {@link #slowSyncMs}. Their logs' do once they have {@link
+   * SlowSyncs}.
+   */
   final Set<Integer> slowDisks = ConcurrentHashMap.newKeySet();
+
+  volatile long slowSyncMs = 150;
 
   /** Even those are quick for so few bytes. */
   volatile int quickUpToBytes;
@@ -62,9 +67,6 @@ final class Cluster<R> implements AutoCloseable {
   final Map<Integer, Integer> slowdowns = new ConcurrentHashMap<>();
 
   final Set<Integer> cold = ConcurrentHashMap.newKeySet();
-
-  /** The seats whose machines have room for their own work, but for no more. */
-  final Set<Integer> nearlyFull = ConcurrentHashMap.newKeySet();
 
   /** What the users of the seats' leads say of themselves. */
   final Map<Integer, Duration> timesInStep = new ConcurrentHashMap<>();
@@ -147,9 +149,7 @@ final class Cluster<R> implements AutoCloseable {
             (to, _, request) -> callOverTheLink(seat, to, request),
             healthOf(seat),
             barriers,
-            size ->
-                LockSupport.parkNanos(
-                    slowDisks.contains(seat) && size > quickUpToBytes ? 150_000_000 : 0),
+            size -> delaySync(seat, size),
             memoryOf(seat));
     AtomicLong termLed = new AtomicLong();
     Leadership leadership =
@@ -187,16 +187,19 @@ final class Cluster<R> implements AutoCloseable {
     FileUtils.deleteFully(memoryOf(seat));
   }
 
+  void delaySync(int seat, int bytes) {
+    if (slowDisks.contains(seat) && bytes > quickUpToBytes) {
+      new CompletableFuture<Boolean>()
+          .completeOnTimeout(true, slowSyncMs, TimeUnit.MILLISECONDS)
+          .join();
+    }
+  }
+
   private ProcessHealth healthOf(int seat) {
     return new ProcessHealth() {
       @Override
       public int slowdown() {
         return slowdowns.getOrDefault(seat, 1);
-      }
-
-      @Override
-      public boolean hasAmpleRoom() {
-        return slowdown() <= MOST_SLOWDOWN_WITH_ROOM && !nearlyFull.contains(seat);
       }
 
       @Override

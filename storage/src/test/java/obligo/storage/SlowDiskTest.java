@@ -8,45 +8,91 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SlowDiskTest {
   private final SyncTimes times = new SyncTimes();
+  private final AtomicLong epochs = new AtomicLong();
 
   @Test
-  void aLeaderWithASlowDiskHandsOverUntilItIsQuickAgain(@TempDir Path root) {
-    try (var cluster = Journals.cluster(root, 3).startAll()) {
-      await("seat 0 leads", () -> cluster.termLed(0) > 0);
-      feed(cluster, 0, 2);
-
+  void aLeaderWithASlowDiskHandsOverUntilItIsQuickAgain(@TempDir Path root) throws Exception {
+    try (var cluster = start(root)) {
       cluster.slowDisks.add(0);
-      await("its disk counts as slow", () -> cluster.store(0).diskHealth().slow());
-      await("another seat leads", () -> cluster.leader() != 0);
-      feed(cluster, 2, 4);
+      feedUntil(cluster, "another seat leads", () -> cluster.leader() != 0);
+      feedUntil(cluster, "its disk counts as slow", () -> cluster.store(0).diskHealth().slow());
 
       cluster.slowDisks.clear();
       await("seat 0 leads again", () -> cluster.leader() == 0);
-      assertHolds(cluster, 0, 0, 4);
+      assertHolds(cluster, 0, 0, epochs.get());
     }
   }
 
   @Test
-  void soDoesOneThatIsQuickForAByteAndSlowForItsEntries(@TempDir Path root) {
-    try (var cluster = Journals.cluster(root, 3).startAll()) {
-      await("seat 0 leads", () -> cluster.termLed(0) > 0);
+  void soDoesOneThatIsQuickForAByteAndSlowForItsEntries(@TempDir Path root) throws Exception {
+    try (var cluster = start(root)) {
       cluster.quickUpToBytes = 1;
       cluster.slowDisks.add(0);
 
-      var epoch = new AtomicLong();
-      await(
+      feedUntil(
+          cluster,
           "it hands over",
-          () -> {
-            feed(cluster, epoch.get(), epoch.incrementAndGet());
-            return cluster.store(0).diskHealth().slow() && cluster.leader() != 0;
-          });
+          () -> cluster.store(0).diskHealth().slow() && cluster.leader() != 0);
     }
+  }
+
+  @Test
+  void itDoesNotWaitForTheProbeToFindThat(@TempDir Path root) throws Exception {
+    try (var cluster = start(root)) {
+      cluster.quickUpToBytes = Integer.MAX_VALUE - 1;
+      cluster.slowDisks.add(0);
+
+      feedUntil(cluster, "another seat leads", () -> cluster.leader() != 0);
+
+      assertHolds(cluster, cluster.leader(), 0, epochs.get());
+    }
+  }
+
+  /** A commit needs one of the slow disks, whoever leads. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void nobodyHandsOverWhileTwoOrAllDisksAreSlow(int slow, @TempDir Path root) throws Exception {
+    try (var cluster = start(root)) {
+      long term = cluster.termLed(0);
+      cluster.slowDisks.addAll(cluster.seats().subList(0, slow));
+
+      feedUntil(cluster, "that is found", () -> cluster.store(0).diskHealth().slow());
+      long found = epochs.get();
+      feedUntil(cluster, "some seconds are saved", () -> epochs.get() > found + 15);
+
+      assertThat(cluster.termLed(0)).isEqualTo(term);
+    }
+  }
+
+  private Cluster<Journal> start(Path root) throws Exception {
+    var cluster = Journals.cluster(root, 3).startAll();
+    await("seat 0 leads", () -> cluster.termLed(0) > 0);
+    feedUntil(
+        cluster,
+        "all follow",
+        () -> cluster.seats().stream().allMatch(seat -> cluster.at(seat).status().serving()));
+    for (int seat : cluster.seats()) {
+      SlowSyncs.install(cluster.store(seat), () -> cluster.delaySync(seat, Integer.MAX_VALUE));
+    }
+    return cluster;
+  }
+
+  private void feedUntil(Cluster<Journal> cluster, String what, BooleanSupplier condition) {
+    await(
+        what,
+        () -> {
+          feed(cluster, epochs.get(), epochs.incrementAndGet());
+          return condition.getAsBoolean();
+        });
   }
 
   @Test

@@ -157,8 +157,7 @@ class StarvedLeaderTest {
 
   @Test
   void norDoesAStarvedLeaderBurdenMachinesThatAreNearlyFull() throws InterruptedException {
-    cluster.nearlyFull.addAll(cluster.seats());
-    cluster.slowdowns.put(0, 11);
+    cluster.slowdowns.putAll(Map.of(0, 11, 1, 3, 2, 3));
     cluster.timesInStep.put(0, Duration.ofMillis(1));
     long term = cluster.termLed(0);
 
@@ -168,8 +167,16 @@ class StarvedLeaderTest {
   }
 
   @Test
+  void unlessItIsFarMoreStarvedThanThey() {
+    cluster.slowdowns.putAll(Map.of(0, 12, 1, 3, 2, 3));
+    cluster.timesInStep.put(0, Duration.ofMillis(1));
+
+    await("another seat leads", () -> cluster.termLed(1) + cluster.termLed(2) > 0);
+  }
+
+  @Test
   void aLeaderWhoseHostHangsHandsOverThoughItHasRoom() {
-    cluster.nearlyFull.addAll(cluster.seats());
+    cluster.slowdowns.putAll(Map.of(1, 3, 2, 3));
     cluster.timesInStep.put(0, Duration.ofHours(1));
 
     await("another seat leads", () -> cluster.termLed(1) + cluster.termLed(2) > 0);

@@ -13,13 +13,8 @@ record HostHealth(Jvm jvm, Links copy) implements ProcessHealth {
   }
 
   @Override
-  public int usualSlowdown() {
-    return jvm.waits().usualSlowdown();
-  }
-
-  @Override
-  public boolean hasAmpleRoom() {
-    return jvm.waits().hasAmpleRoom();
+  public int steadySlowdown() {
+    return jvm.waits().steadySlowdown();
   }
 
   @Override

@@ -28,9 +28,6 @@ public final class CoreWaits {
 
   private static final double LEAST_IDLE_SHARE = 0.15;
 
-  /** Machines with less filled up when they took leads over: see journal/a-starved-leader.md. */
-  private static final double AMPLE_IDLE_SHARE = 1 / 3.0;
-
   /** Idle cores do nothing for a process whose container has used up its quota. */
   private static final int THROTTLED_SLOWDOWN = 15;
 
@@ -53,12 +50,10 @@ public final class CoreWaits {
   private final Path threads;
   private final IdleCores idleCores;
   private final Deque<Integer> slowdowns = new ArrayDeque<>();
-  private final Deque<Double> idleShares = new ArrayDeque<>();
   private Map<String, Times> byThread = Map.of();
   private volatile int worst = 1;
   private volatile int usual = 1;
-  private volatile boolean hasRoom = true;
-  private volatile boolean hasAmpleRoom;
+  private volatile int last = 1;
 
   public CoreWaits() {
     this(Path.of("/proc"));
@@ -79,6 +74,11 @@ public final class CoreWaits {
     return usual;
   }
 
+  /** The same in the median sample or the last, whichever is less. */
+  public int steadySlowdown() {
+    return Math.min(usual, last);
+  }
+
   /** Whether in the median sample it could have done more. */
   public boolean usuallyHasRoom() {
     return usual <= MOST_SLOWDOWN_WITH_ROOM;
@@ -86,12 +86,7 @@ public final class CoreWaits {
 
   /** Whether in the last sample it could have done more. */
   public boolean hasRoom() {
-    return hasRoom;
-  }
-
-  /** Whether it had room in every recent sample, and in most of them a third of its cores idled. */
-  public boolean hasAmpleRoom() {
-    return hasAmpleRoom;
+    return last <= MOST_SLOWDOWN_WITH_ROOM;
   }
 
   /** One thread calls this about once a second. */
@@ -115,18 +110,12 @@ public final class CoreWaits {
       slowdown = Math.min(slowdown, MOST_SLOWDOWN_WITH_ROOM);
     }
     slowdowns.addLast(slowdown);
-    idleShares.addLast(idleShare);
     if (slowdowns.size() > SAMPLES_KEPT) {
       slowdowns.removeFirst();
-      idleShares.removeFirst();
     }
     var sorted = slowdowns.stream().sorted().toList();
-    hasRoom = slowdown <= MOST_SLOWDOWN_WITH_ROOM;
+    last = slowdown;
     worst = sorted.getLast();
     usual = sorted.get(sorted.size() / 2);
-    hasAmpleRoom =
-        worst <= MOST_SLOWDOWN_WITH_ROOM
-            && 2 * idleShares.stream().filter(share -> share >= AMPLE_IDLE_SHARE).count()
-                > SAMPLES_KEPT;
   }
 }

@@ -9,8 +9,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class CoreWaitsTest {
   @TempDir Path proc;
@@ -57,17 +55,19 @@ class CoreWaitsTest {
     assertThat(waits.worstSlowdown()).isEqualTo(13);
   }
 
-  @ParameterizedTest
-  @CsvSource({"30, 10, false", "40, 5, false", "40, 6, true"})
-  void roomIsAmpleOnceAThirdOfTheCoresHaveIdledForSomeSeconds(
-      int idle, int seconds, boolean isAmple) throws IOException {
+  @Test
+  void theSteadySlowdownFallsInTheFirstSecondAfterAnOverload() throws IOException {
     var waits = new CoreWaits(proc);
-    for (int second = 1; second <= seconds; second++) {
-      ticks((100 - idle) * second, idle * second, 0);
+    for (int second = 1; second <= 10; second++) {
+      count("1", 50 * second, 950 * second);
+      ticks(100 * second, 0, 0);
       waits.sample();
     }
+    assertThat(waits.steadySlowdown()).isEqualTo(20);
 
-    assertThat(waits.hasAmpleRoom()).isEqualTo(isAmple);
+    waits.sample();
+
+    assertThat(waits.steadySlowdown()).isOne();
   }
 
   @Test

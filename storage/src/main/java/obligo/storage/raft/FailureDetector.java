@@ -34,7 +34,8 @@ final class FailureDetector {
   private final Map<Integer, Long> heardNanos = new ConcurrentHashMap<>();
   private final Map<Integer, CompletableFuture<?>> lastProbes = new ConcurrentHashMap<>();
   private final LinkPatience linkPatience;
-  private volatile boolean isResting;
+  private volatile boolean isSpared;
+  private volatile BooleanSupplier keepsUp = () -> true;
   private int toldSlowdown = 1;
   private long toldNanos = System.nanoTime();
 
@@ -64,13 +65,18 @@ final class FailureDetector {
     return Math.min(health.slowdown(), Pulse.MOST_SLOWDOWN);
   }
 
-  /** See {@link LeaderStrain#isResting}. */
-  void setResting(boolean rests) {
-    isResting = rests;
+  /** Whether its pulses say that it is not {@linkplain Pulse#isReady ready}, even if it is warm. */
+  void setSpared(boolean spared) {
+    isSpared = spared;
   }
 
-  int ownUsualSlowdown() {
-    return health.usualSlowdown();
+  /** See {@link Pulse#keepsUp}. */
+  void keepsUpWhile(BooleanSupplier does) {
+    keepsUp = does;
+  }
+
+  int ownSteadySlowdown() {
+    return health.steadySlowdown();
   }
 
   /** For how long a seat that {@link #isThere} may be silent. */
@@ -175,7 +181,7 @@ final class FailureDetector {
   }
 
   private Pulse own(long termLed) {
-    return new Pulse(ownSlowdown(), health.hasAmpleRoom(), health.isWarm() && !isResting, termLed);
+    return new Pulse(ownSlowdown(), keepsUp.getAsBoolean(), health.isWarm() && !isSpared, termLed);
   }
 
   private Pulse note(int seat, ByteReader message) {

@@ -18,22 +18,19 @@ final class LeaderStrain {
   /** Time that was spare makes up for so much time behind. */
   private static final int WORTH_OF_SPARE_TIME = 3;
 
-  /** From this on, a process that has room is at least twice as quick. */
-  private static final int STARVED_SLOWDOWN = 2 * ProcessHealth.MOST_SLOWDOWN_WITH_ROOM;
-
   /**
    * How a replica is doing at one moment.
    *
    * @param inStep see {@link obligo.storage.Leadership#timeInStep}
    * @param uncommitted for how long its oldest command has waited
-   * @param slowdown see {@link ProcessHealth#usualSlowdown}
+   * @param slowdown see {@link ProcessHealth#steadySlowdown}
    */
   record Signs(boolean leads, Duration inStep, Duration uncommitted, int slowdown) {}
 
   private final long timeoutNanos;
   private final Rest rest;
   private long reviewedNanos;
-  private long behindNanos;
+  private volatile long behindNanos;
   private volatile boolean isHung;
 
   LeaderStrain(Duration electionTimeout, long nowNanos) {
@@ -43,7 +40,7 @@ final class LeaderStrain {
   }
 
   /** Returns whether it should give the lead to a seat that {@link #couldRelieve} it. */
-  boolean review(Signs now, long nowNanos) {
+  synchronized boolean review(Signs now, long nowNanos) {
     long passed =
         Math.min(nowNanos - reviewedNanos, LONGEST_ROUND_IN_ELECTION_TIMEOUTS * timeoutNanos);
     reviewedNanos = nowNanos;
@@ -52,25 +49,33 @@ final class LeaderStrain {
     long enough = BEHIND_IN_ELECTION_TIMEOUTS * timeoutNanos;
     behindNanos = now.leads() ? Math.clamp(behindNanos + change, 0, enough) : 0;
     isHung = now.inStep().toNanos() > HUNG_IN_ELECTION_TIMEOUTS * timeoutNanos;
-    return behindNanos == enough && (isHung || now.slowdown() >= STARVED_SLOWDOWN);
+    return behindNanos == enough
+        && (isHung || now.slowdown() > ProcessHealth.MOST_SLOWDOWN_WITH_ROOM);
   }
 
   /**
    * Where most machines are nearly full, a lead that moves only fills another, and adds a replay.
    * But a leader that hangs does no work at all.
    */
-  boolean couldRelieve(Pulse heir) {
-    return heir.isReady() && (isHung ? heir.hasRoom() : heir.hasAmpleRoom());
+  boolean couldRelieve(Pulse heir, int ownSlowdown) {
+    return heir.isReady()
+        && heir.hasRoom()
+        && (isHung || (heir.keepsUp() && heir.isFarQuickerThan(ownSlowdown)));
   }
 
-  /** Its machine may have room only because the lead has gone. So it rests. */
-  void noteHandedOver(long nowNanos) {
+  /** Whether it has been behind for a quarter of that time. Any thread may call this. */
+  boolean isBehind() {
+    return 4 * behindNanos > BEHIND_IN_ELECTION_TIMEOUTS * timeoutNanos;
+  }
+
+  /** Its machine or disk may have room only because the lead has gone. So it rests. */
+  synchronized void noteHandedOver(long nowNanos) {
     rest.begin(nowNanos);
     behindNanos = 0;
   }
 
   /** Meanwhile it can still be elected, and relieve a leader that is unfit or about to stop. */
-  boolean isResting(long nowNanos) {
+  synchronized boolean isResting(long nowNanos) {
     return rest.lasts(nowNanos);
   }
 

@@ -367,12 +367,18 @@ public final class Member implements AutoCloseable {
     senders.values().forEach(Sender::allowForANarrowLink);
   }
 
-  /** Whether all that it lacks for its next commit is a follower to whom entries are moving. */
+  /** Whether the next commit waits for a follower to whom entries are moving, whoever leads. */
   boolean awaitsEntriesOnTheirWay() {
     long committed = log().getLastCommittedIndex();
     return senders.values().stream().anyMatch(Sender::areEntriesOnTheirWay)
         && applied().getIndex() >= committed
-        && log().getFlushIndex() > committed;
+        && (log().getFlushIndex() > committed
+            || !senders.values().stream().allMatch(sender -> sender.hasSaved(committed + 1)));
+  }
+
+  /** One for each follower, while it leads. */
+  List<DiskLag.Race> races() {
+    return leaderTerm == null ? List.of() : senders.values().stream().map(Sender::race).toList();
   }
 
   boolean hasASilentFollower() {

@@ -9,14 +9,17 @@ import obligo.storage.ProcessHealth;
  * thread that reads the network, so it waits for no disk and no other request.
  *
  * @param slowdown see {@link ProcessHealth}
- * @param hasAmpleRoom see {@link ProcessHealth#hasAmpleRoom}
- * @param isReady whether it is warm, and does not {@linkplain LeaderStrain#isResting rest}. If not,
- *     it is handed only a lead that must go
+ * @param keepsUp whether it is {@linkplain LeaderStrain#isBehind behind} with none of its own leads
+ * @param isReady whether it is warm, has no slow disk, and does not {@linkplain
+ *     LeaderStrain#isResting rest}. If not, it is handed only a lead that must go
  * @param termLed the term in which it leads, or 0
  */
-record Pulse(int slowdown, boolean hasAmpleRoom, boolean isReady, long termLed) {
+record Pulse(int slowdown, boolean keepsUp, boolean isReady, long termLed) {
   /** This bounds the time for which a process that hangs can keep the lead. */
   static final int MOST_SLOWDOWN = 25;
+
+  /** Two processes on machines that are equally full can differ so many times in slowdown. */
+  private static final int ALIKE = 2;
 
   static Pulse read(ByteReader in) {
     return new Pulse(
@@ -25,9 +28,21 @@ record Pulse(int slowdown, boolean hasAmpleRoom, boolean isReady, long termLed) 
 
   void write(ByteWriter out) {
     out.writeVarint(slowdown);
-    out.writeBool(hasAmpleRoom);
+    out.writeBool(keepsUp);
     out.writeBool(isReady);
     out.writeVarint(termLed);
+  }
+
+  /**
+   * Whether that process is so much less starved than one with this slowdown that no noise explains
+   * it.
+   */
+  boolean isFarQuickerThan(int otherSlowdown) {
+    return ALIKE * ALIKE * slowdown <= otherSlowdown;
+  }
+
+  boolean isAboutAsQuickAs(int otherSlowdown) {
+    return slowdown <= ALIKE * otherSlowdown;
   }
 
   boolean hasRoom() {

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaSupervisor.class);
-  private static final int ROUNDS_IN_ELECTION_TIMEOUT = 3;
+  static final int ROUNDS_IN_ELECTION_TIMEOUT = 3;
   private static final long FIRST_ROUND_NANOS = System.nanoTime();
 
   /** Starts a member on the disk as it is. */
@@ -102,11 +102,10 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
     return room == Room.AMPLE;
   }
 
-  /** A leader must have room, a quick disk, and a snapshot for any follower that is far behind. */
+  /** A leader must have room, and a snapshot for any follower that is far behind. */
   boolean isFitToLead() {
     return isRoomy()
         && !isLeaving
-        && slowSync.get().isEmpty()
         && !isSnapshotDamaged
         && member().map(running -> running.machine().isWhole()).orElse(true);
   }
@@ -114,6 +113,11 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
   /** Whether another seat may hand it the lead. */
   boolean isFitToInherit() {
     return isFitToLead() && !succession.isHostHung();
+  }
+
+  /** See {@link LeaderStrain#isBehind}. */
+  public boolean isBehind() {
+    return succession.isBehind();
   }
 
   void setLeaving(boolean leaving) {
@@ -278,7 +282,7 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
       pledger.review(running.hasASilentFollower());
       reviewHeadStart(running);
       checkSnapshot(running);
-      succession.review(running, isFitToLead());
+      succession.review(running, isFitToLead(), slowSync.get().isPresent());
       if (!trimming.isOn()) {
         cut(running, purger);
       }

@@ -11,8 +11,8 @@ import org.apache.ratis.server.protocol.TermIndex;
  * How far a replica is. It tells this to any other member, even from behind its barrier.
  *
  * @param last its last entry
- * @param fitToLead whether its disk is not slow, has more free than the reserve, and no snapshot
- *     that is known to be damaged, and its host does not hang
+ * @param fitToLead whether its disk has more free than the reserve, and no snapshot that is known
+ *     to be damaged, and its host does not hang
  */
 public record Standing(long term, TermIndex last, Phase phase, long applied, boolean fitToLead) {
   static final Standing NOTHING = floor(0, TermIndex.INITIAL_VALUE);

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import obligo.storage.ReplicaStatus.Phase;
 import org.slf4j.Logger;
@@ -11,8 +12,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides when a leader gives up its lead: when it is stuck, cut off, unfit or about to stop, when
- * it is under {@linkplain LeaderStrain strain} and another seat has room, or when seat 0 is fit
- * again, is warm and has room.
+ * its disk {@linkplain DiskLag lags}, when it is under {@linkplain LeaderStrain strain} and another
+ * seat is far less starved, or when seat 0 is fit again, is warm and has room.
  */
 final class Succession {
   private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
@@ -22,11 +23,6 @@ final class Succession {
   private static final int CATCHING_UP_IN_ELECTION_TIMEOUTS = 100;
 
   private static final int MAX_LAG_ENTRIES = 8;
-
-  /** Two processes on machines that are equally full can differ so many times in slowdown. */
-  private static final int ALIKE = 2;
-
-  private static final int FAR_LESS = 2 * ALIKE;
 
   /**
    * Multiples of the golden ratio, less their whole parts, are spread evenly however many they are.
@@ -41,6 +37,8 @@ final class Succession {
   private final long catchingUpNanos;
   private final Stall stall = new Stall(System.nanoTime());
   private final LeaderStrain strain;
+  private final DiskLag diskLag;
+  private final AtomicBoolean isHandingOverForItsDisk = new AtomicBoolean();
   private long handBackFromNanos = System.nanoTime();
   private long termLed;
   private long leadsSinceNanos;
@@ -48,6 +46,8 @@ final class Succession {
   Succession(Peers peers, Duration electionTimeout) {
     this.peers = peers;
     this.strain = new LeaderStrain(electionTimeout, System.nanoTime());
+    this.diskLag =
+        new DiskLag(electionTimeout.dividedBy(ReplicaSupervisor.ROUNDS_IN_ELECTION_TIMEOUT));
     this.steadyNanos = STEADY_IN_ELECTION_TIMEOUTS * electionTimeout.toNanos();
     this.catchingUpNanos = CATCHING_UP_IN_ELECTION_TIMEOUTS * electionTimeout.toNanos();
   }
@@ -69,16 +69,36 @@ final class Succession {
     member.reviewLeadership();
     if (member.leadsInVain() || (isStuck && member.awaitsItsFirstEntry())) {
       member.handOver(OptionalInt.empty());
+    } else if (diskLag.review(member.races()) && !isHandingOverForItsDisk.getAndSet(true)) {
+      // A handover may itself wait for that disk.
+      Replica.threads("handover", peers).newThread(() -> handOverForItsDisk(member)).start();
     }
   }
 
-  void review(Member member, boolean fitToLead) {
+  /** One that rests has tried this before, and so does not pass the lead round for ever. */
+  private void handOverForItsDisk(Member member) {
+    try {
+      if (strain.isResting(System.nanoTime()) ? handToAWarmOne(member) : handToAnyFit(member)) {
+        LOG.warn("{} saved far more slowly than both its followers", peers);
+        strain.noteHandedOver(System.nanoTime());
+        peers.detector().setSpared(true);
+      }
+    } catch (RuntimeException e) {
+      member.fail(e);
+    } finally {
+      isHandingOverForItsDisk.set(false);
+    }
+  }
+
+  void review(Member member, boolean fitToLead, boolean isDiskSlow) {
     member.reviewLeadership();
     long ledNanos = member.leaderTerm().map(LeaderTerm::ageNanos).orElse(0L);
     boolean isStrained = strain.review(signsOf(member), System.nanoTime());
     if (!fitToLead) {
       boolean _ = handToAnyFit(member);
-    } else if (isStrained && handToAny(member, strain::couldRelieve)) {
+    } else if (isStrained
+        && handToAny(
+            member, heir -> strain.couldRelieve(heir, peers.detector().ownSteadySlowdown()))) {
       LOG.warn(
           "{} was far behind, since its process is short of cores or its monitor hangs", peers);
       strain.noteHandedOver(System.nanoTime());
@@ -93,7 +113,7 @@ final class Succession {
               steadyNanos,
               heir -> hasItsTurn(isWorthHandingBack(heir, self), System.nanoTime()));
     }
-    peers.detector().setResting(strain.isResting(System.nanoTime()));
+    peers.detector().setSpared(isDiskSlow || strain.isResting(System.nanoTime()));
   }
 
   /** A handover would drop a long command that is on its way. */
@@ -121,7 +141,11 @@ final class Succession {
         led.isPresent(),
         member.hostTimeInStep(),
         led.map(LeaderTerm::longestWait).orElse(Duration.ZERO),
-        peers.detector().ownUsualSlowdown());
+        peers.detector().ownSteadySlowdown());
+  }
+
+  boolean isBehind() {
+    return strain.isBehind();
   }
 
   boolean isHostHung() {
@@ -148,8 +172,8 @@ final class Succession {
   boolean isWorthHandingBack(Pulse heir, StandIn self) {
     boolean wouldDoAsWell =
         self.isCatchingUp()
-            ? FAR_LESS * heir.slowdown() <= self.slowdown()
-            : heir.slowdown() <= ALIKE * self.slowdown();
+            ? heir.isFarQuickerThan(self.slowdown())
+            : heir.isAboutAsQuickAs(self.slowdown());
     return heir.isReady()
         && (heir.hasRoom() || (self.ledNanos() > catchingUpNanos && wouldDoAsWell));
   }

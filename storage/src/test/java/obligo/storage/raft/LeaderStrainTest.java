@@ -22,7 +22,7 @@ class LeaderStrainTest {
   @CsvSource({
     "1, 0, 6, 19",
     "0, 700, 6, 19",
-    "1, 700, 5, -1",
+    "1, 700, 3, -1",
     "0, 500, 25, -1",
     "59000, 0, 1, -1",
     "61000, 0, 1, 19"
@@ -31,6 +31,19 @@ class LeaderStrainTest {
       int inStepMs, int uncommittedMs, int slowdown, int second) {
     assertThat(secondInWhichItGivesUp(_ -> leading(inStepMs, uncommittedMs, slowdown)))
         .isEqualTo(second);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "4, 1, true, true",
+    "11, 3, true, false",
+    "12, 3, true, true",
+    "12, 3, false, false",
+    "99, 4, true, false"
+  })
+  void anHeirMustHaveRoomBeFarLessStarvedAndKeepUpWithItsOwnLeads(
+      int own, int ofHeir, boolean keepsUp, boolean relieves) {
+    assertThat(strain.couldRelieve(new Pulse(ofHeir, keepsUp, true, 0), own)).isEqualTo(relieves);
   }
 
   @Test
