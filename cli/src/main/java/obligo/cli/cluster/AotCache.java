@@ -48,8 +48,7 @@ record AotCache(Path file, List<Path> jars) {
             // Machine code might not suit the processor that runs it, nor profiles its rules.
             "-XX:-AOTAdapterCaching",
             "-XX:-AOTRecordTraining",
-            "-XX:TieredStopAtLevel=1",
-            JavaCommand.CARRIERS);
+            "-XX:TieredStopAtLevel=1");
     List<String> command = JavaCommand.java(options, cache.jars, Training.class);
     command.addAll(List.of(arguments).subList(1, arguments.length));
     System.exit(new ProcessBuilder(command).inheritIO().start().waitFor());

@@ -48,11 +48,11 @@ public final class JavaCommand {
           "-XX:SweeperThreshold=50");
 
   /**
-   * A virtual thread keeps its carrier while it waits to load a class. If all carriers wait so for
-   * one that has none, the process hangs for good, and a quiet process would have only two. They
-   * start on demand. See journal/bugs/two-carriers-waited-to-load-a-class.md.
+   * A virtual thread keeps its carrier while it waits for a class. If all carriers wait so for one
+   * that has none, the process hangs for good. With this, each has a thread of the system. See
+   * journal/bugs/two-carriers-waited-to-load-a-class.md.
    */
-  static final String CARRIERS = "-Djdk.virtualThreadScheduler.parallelism=32";
+  static final String NO_CARRIERS = "-XX:-VMContinuations";
 
   /**
    * Its clients would log each attempt to connect. The connector says when trouble begins and ends.
@@ -92,7 +92,6 @@ public final class JavaCommand {
     options.addAll(Heap.here().optionsFor(process, onMachine, expectsLoad));
     options.addAll(List.of("-XX:MetaspaceSize=96m", "-XX:TrimNativeHeapInterval=20000"));
     options.addAll(COMPILERS);
-    options.add(CARRIERS);
     if (rehearses) {
       options.addAll(EARLY_COMPILING);
     }
@@ -156,6 +155,8 @@ public final class JavaCommand {
             "-XX:+UseCompactObjectHeaders",
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:-UsePerfData",
+            "-XX:+UnlockExperimentalVMOptions",
+            NO_CARRIERS,
             "-Djava.io.tmpdir=" + System.getProperty("java.io.tmpdir"),
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow"));
