@@ -25,8 +25,10 @@ class StarvedLeaderTest {
   /** Twice the time for which seat 0 must have kept up. */
   private static final Duration TIME_TO_HAND_BACK = Duration.ofMillis(2400);
 
-  /** Twice the time for which a leader must have been behind. */
+  /** Four times as long as a leader must have been behind. */
   private static final Duration TIME_TO_GIVE_UP = Duration.ofMillis(9600);
+
+  private static final Duration FIRST_REST = Duration.ofSeconds(15);
 
   private Cluster<Journal> cluster;
 
@@ -110,16 +112,17 @@ class StarvedLeaderTest {
   }
 
   @Test
-  void itRestsBeforeItTakesTheLeadBack() throws InterruptedException {
+  void itTakesTheLeadBackSoonOnlyIfItsStandInIsBehindToo() throws InterruptedException {
     cluster.slowdowns.put(0, 11);
     cluster.timesInStep.put(0, Duration.ofMillis(1));
     await("another seat leads", () -> cluster.termLed(1) + cluster.termLed(2) > 0);
 
     cluster.slowdowns.clear();
     cluster.timesInStep.clear();
-    Thread.sleep(TIME_TO_HAND_BACK);
+    Thread.sleep(FIRST_REST.plus(TIME_TO_HAND_BACK));
 
     assertThat(cluster.leader()).isNotZero();
+    cluster.timesInStep.put(cluster.leader(), Duration.ofMillis(1));
     await("seat 0 leads again", () -> cluster.termLed(0) > 0);
   }
 

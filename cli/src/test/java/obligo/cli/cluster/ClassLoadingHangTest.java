@@ -25,7 +25,8 @@ class ClassLoadingHangTest {
 
   /** Requests to other processes are given up in this way. */
   @Test
-  void anInterruptStillEndsAVirtualThreadsWaitForASocket() throws IOException, InterruptedException {
+  void anInterruptStillEndsAVirtualThreadsWaitForASocket()
+      throws IOException, InterruptedException {
     assertEnds(Interrupted.class);
   }
 

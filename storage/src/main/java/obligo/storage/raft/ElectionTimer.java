@@ -19,11 +19,15 @@ final class ElectionTimer {
   /** So long does the higher seat leave to the lower, so that they do not split the vote. */
   private static final int STEPS_BETWEEN_SEATS = 2;
 
+  /** And so long does either leave to one that would lead better, which a probe may hold up. */
+  private static final int STEPS_FOR_A_BETTER_SEAT = 8;
+
   private final Peers peers;
   private final long timeoutNanos;
   private final long stepNanos;
   private long lookedNanos = System.nanoTime();
   private long watchingSinceNanos = lookedNanos;
+  private long awaitedNanos = lookedNanos;
 
   ElectionTimer(Peers peers, Duration electionTimeout) {
     this.peers = peers;
@@ -50,11 +54,17 @@ final class ElectionTimer {
     if (silence < probingFrom) {
       return probingFrom - silence;
     } else if (member.isLeaderMerelySlow()) {
+      awaitedNanos = System.nanoTime();
       return stepNanos;
     }
     silence = Math.min(member.silenceNanos(), System.nanoTime() - watchingSinceNanos);
     if (silence < patience) {
       return Math.min(patience - silence, probingFrom);
+    }
+    long overdueNanos = Math.min(silence - patience, System.nanoTime() - awaitedNanos);
+    if (overdueNanos < STEPS_FOR_A_BETTER_SEAT * stepNanos
+        && peers.detector().wouldLeadBetter(other)) {
+      return stepNanos;
     }
     try {
       stand(member, term, leader.getAsInt(), other);

@@ -30,11 +30,12 @@ final class FailureDetector {
   private final Peers peers;
   private final ProcessHealth health;
   private final Duration timeout;
-  private final Map<Integer, Integer> slowdowns = new ConcurrentHashMap<>();
+  private final Map<Integer, Pulse> pulses = new ConcurrentHashMap<>();
   private final Map<Integer, Long> heardNanos = new ConcurrentHashMap<>();
   private final Map<Integer, CompletableFuture<?>> lastProbes = new ConcurrentHashMap<>();
   private final LinkPatience linkPatience;
   private volatile boolean isSpared;
+  private volatile boolean wasStarvedLately;
   private volatile BooleanSupplier keepsUp = () -> true;
   private int toldSlowdown = 1;
   private long toldNanos = System.nanoTime();
@@ -53,12 +54,13 @@ final class FailureDetector {
 
   /** That of the slowest process of the group, as far as is known. */
   int slowdown() {
-    return slowdowns.values().stream().reduce(ownSlowdown(), Math::max);
+    return pulses.values().stream().map(Pulse::slowdown).reduce(ownSlowdown(), Math::max);
   }
 
   /** How many times slower than this process that seat was when it was last heard. */
   int slowdownOf(int seat) {
-    return Math.max(1, slowdowns.getOrDefault(seat, 1) / ownSlowdown());
+    Pulse last = pulses.get(seat);
+    return last == null ? 1 : Math.max(1, last.slowdown() / ownSlowdown());
   }
 
   int ownSlowdown() {
@@ -68,6 +70,17 @@ final class FailureDetector {
   /** Whether its pulses say that it is not {@linkplain Pulse#isReady ready}, even if it is warm. */
   void setSpared(boolean spared) {
     isSpared = spared;
+  }
+
+  /** See {@link LeaderStrain#wasStarvedLately}. */
+  void setStarvedLately(boolean was) {
+    wasStarvedLately = was;
+  }
+
+  /** Whether that seat was warm and had room when it last said, and this one lacks either. */
+  boolean wouldLeadBetter(int seat) {
+    Pulse last = pulses.get(seat);
+    return last != null && last.isWarmAndHasRoom() && !own(0).isWarmAndHasRoom();
   }
 
   /** See {@link Pulse#keepsUp}. */
@@ -181,13 +194,17 @@ final class FailureDetector {
   }
 
   private Pulse own(long termLed) {
-    return new Pulse(ownSlowdown(), keepsUp.getAsBoolean(), health.isWarm() && !isSpared, termLed);
+    return new Pulse(
+        ownSlowdown(),
+        keepsUp.getAsBoolean() && !wasStarvedLately,
+        health.isWarm() && !isSpared,
+        termLed);
   }
 
   private Pulse note(int seat, ByteReader message) {
     Pulse pulse = Pulse.read(message);
     heardNanos.put(seat, System.nanoTime());
-    slowdowns.put(seat, pulse.slowdown());
+    pulses.put(seat, pulse);
     return pulse;
   }
 }

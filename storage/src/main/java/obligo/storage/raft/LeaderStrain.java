@@ -9,7 +9,7 @@ import obligo.storage.ProcessHealth;
  * would have the same work. The reasons are in journal/a-starved-leader.md.
  */
 final class LeaderStrain {
-  private static final int BEHIND_IN_ELECTION_TIMEOUTS = 32;
+  private static final int BEHIND_IN_ELECTION_TIMEOUTS = 16;
   private static final int HUNG_IN_ELECTION_TIMEOUTS = 100;
 
   /** A longer time between two reviews was a pause, which says nothing of the work. */
@@ -32,6 +32,7 @@ final class LeaderStrain {
   private long reviewedNanos;
   private volatile long behindNanos;
   private volatile boolean isHung;
+  private boolean wasRelieved;
 
   LeaderStrain(Duration electionTimeout, long nowNanos) {
     timeoutNanos = electionTimeout.toNanos();
@@ -58,20 +59,34 @@ final class LeaderStrain {
    * But a leader that hangs does no work at all.
    */
   boolean couldRelieve(Pulse heir, int ownSlowdown) {
-    return heir.isReady()
-        && heir.hasRoom()
+    return heir.isWarmAndHasRoom()
         && (isHung || (heir.keepsUp() && heir.isFarQuickerThan(ownSlowdown)));
   }
 
-  /** Whether it has been behind for a quarter of that time. Any thread may call this. */
+  /** Whether it has been behind for half of that time. Any thread may call this. */
   boolean isBehind() {
-    return 4 * behindNanos > BEHIND_IN_ELECTION_TIMEOUTS * timeoutNanos;
+    return 2 * behindNanos > BEHIND_IN_ELECTION_TIMEOUTS * timeoutNanos;
   }
 
   /** Its machine or disk may have room only because the lead has gone. So it rests. */
   synchronized void noteHandedOver(long nowNanos) {
     rest.begin(nowNanos);
     behindNanos = 0;
+  }
+
+  /** The same for a lead that it has handed over under strain. */
+  synchronized void noteRelieved(long nowNanos) {
+    noteHandedOver(nowNanos);
+    wasRelieved = true;
+  }
+
+  /**
+   * Whether it has been relieved, and the longest rest has not passed since its own. Only taking
+   * the lead back would show whether it can now keep up, and that may cost two replays.
+   */
+  synchronized boolean wasStarvedLately(long nowNanos) {
+    wasRelieved &= rest.isRemembered(nowNanos);
+    return wasRelieved;
   }
 
   /** Meanwhile it can still be elected, and relieve a leader that is unfit or about to stop. */

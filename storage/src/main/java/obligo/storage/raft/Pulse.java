@@ -9,7 +9,8 @@ import obligo.storage.ProcessHealth;
  * thread that reads the network, so it waits for no disk and no other request.
  *
  * @param slowdown see {@link ProcessHealth}
- * @param keepsUp whether it is {@linkplain LeaderStrain#isBehind behind} with none of its own leads
+ * @param keepsUp whether it is {@linkplain LeaderStrain#isBehind behind} with none of its leads,
+ *     and has not {@linkplain LeaderStrain#wasStarvedLately lately} given this one up for that
  * @param isReady whether it is warm, has no slow disk, and does not {@linkplain
  *     LeaderStrain#isResting rest}. If not, it is handed only a lead that must go
  * @param termLed the term in which it leads, or 0
@@ -43,6 +44,10 @@ record Pulse(int slowdown, boolean keepsUp, boolean isReady, long termLed) {
 
   boolean isAboutAsQuickAs(int otherSlowdown) {
     return slowdown <= ALIKE * otherSlowdown;
+  }
+
+  boolean isWarmAndHasRoom() {
+    return isReady && hasRoom();
   }
 
   boolean hasRoom() {

@@ -20,15 +20,18 @@ final class Rest {
   void begin(long nowNanos) {
     long longest = LONGEST_IN_FIRST_RESTS * firstNanos;
     lengthNanos =
-        nowNanos - endsNanos < longest
-            ? Math.clamp(2 * lengthNanos, firstNanos, longest)
-            : firstNanos;
+        isRemembered(nowNanos) ? Math.clamp(2 * lengthNanos, firstNanos, longest) : firstNanos;
     beginAgain(nowNanos);
   }
 
   /** With the same length. */
   void beginAgain(long nowNanos) {
     endsNanos = nowNanos + lengthNanos;
+  }
+
+  /** Whether it ended less long ago than the longest would last. */
+  boolean isRemembered(long nowNanos) {
+    return nowNanos - endsNanos < LONGEST_IN_FIRST_RESTS * firstNanos;
   }
 
   boolean lasts(long nowNanos) {

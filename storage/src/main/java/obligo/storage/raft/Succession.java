@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import obligo.storage.ControlLog;
 import obligo.storage.ReplicaStatus.Phase;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +24,8 @@ final class Succession {
   private static final int CATCHING_UP_IN_ELECTION_TIMEOUTS = 100;
 
   private static final int MAX_LAG_ENTRIES = 8;
+  private static final int TURNS = 512;
+  private static final int TURNS_IN_ELECTION_TIMEOUT = 6;
 
   /**
    * Multiples of the golden ratio, less their whole parts, are spread evenly however many they are.
@@ -30,11 +33,12 @@ final class Succession {
   private static final double GOLDEN_RATIO = 1.618033988749895;
 
   /** How a leader that is not seat 0 is doing. */
-  record StandIn(long ledNanos, int slowdown, boolean isCatchingUp) {}
+  record StandIn(long ledNanos, int slowdown, boolean isCatchingUp, boolean isBehind) {}
 
   private final Peers peers;
   private final long steadyNanos;
   private final long catchingUpNanos;
+  private final long turnNanos;
   private final Stall stall = new Stall(System.nanoTime());
   private final LeaderStrain strain;
   private final DiskLag diskLag;
@@ -49,6 +53,7 @@ final class Succession {
     this.diskLag =
         new DiskLag(electionTimeout.dividedBy(ReplicaSupervisor.ROUNDS_IN_ELECTION_TIMEOUT));
     this.steadyNanos = STEADY_IN_ELECTION_TIMEOUTS * electionTimeout.toNanos();
+    this.turnNanos = electionTimeout.toNanos() / TURNS_IN_ELECTION_TIMEOUT;
     this.catchingUpNanos = CATCHING_UP_IN_ELECTION_TIMEOUTS * electionTimeout.toNanos();
   }
 
@@ -92,7 +97,6 @@ final class Succession {
 
   void review(Member member, boolean fitToLead, boolean isDiskSlow) {
     member.reviewLeadership();
-    long ledNanos = member.leaderTerm().map(LeaderTerm::ageNanos).orElse(0L);
     boolean isStrained = strain.review(signsOf(member), System.nanoTime());
     if (!fitToLead) {
       boolean _ = handToAnyFit(member);
@@ -101,19 +105,29 @@ final class Succession {
             member, heir -> strain.couldRelieve(heir, peers.detector().ownSteadySlowdown()))) {
       LOG.warn(
           "{} was far behind, since its process is short of cores or its monitor hangs", peers);
-      strain.noteHandedOver(System.nanoTime());
-    } else if (peers.seat() != 0
-        && isTimeToHandBack(ledNanos, member.isHostCatchingUp())
-        && doLinksAllowHandingBack(member)) {
-      var self = new StandIn(ledNanos, peers.detector().ownSlowdown(), member.isHostCatchingUp());
-      boolean _ =
-          handTo(
-              member,
-              0,
-              steadyNanos,
-              heir -> hasItsTurn(isWorthHandingBack(heir, self), System.nanoTime()));
+      strain.noteRelieved(System.nanoTime());
+    } else if (peers.seat() != 0) {
+      handBackIfDue(member);
     }
+    peers.detector().setStarvedLately(strain.wasStarvedLately(System.nanoTime()));
     peers.detector().setSpared(isDiskSlow || strain.isResting(System.nanoTime()));
+  }
+
+  private void handBackIfDue(Member member) {
+    var self =
+        new StandIn(
+            member.leaderTerm().map(LeaderTerm::ageNanos).orElse(0L),
+            peers.detector().ownSlowdown(),
+            member.isHostCatchingUp(),
+            strain.isBehind());
+    if (isTimeToHandBack(self.ledNanos(), self.isCatchingUp())
+        && isSteady(member, 0, steadyNanos)
+        && doLinksAllowHandingBack(member)) {
+      boolean _ =
+          handTo(member, 0, heir -> hasItsTurn(isWorthHandingBack(heir, self), System.nanoTime()));
+    } else {
+      putOffHandingBack(0, System.nanoTime());
+    }
   }
 
   /** A handover would drop a long command that is on its way. */
@@ -129,10 +143,21 @@ final class Succession {
    */
   boolean hasItsTurn(boolean isWorthIt, long nowNanos) {
     if (!isWorthIt) {
-      handBackFromNanos =
-          nowNanos + (long) (peers.group().participant() * GOLDEN_RATIO % 1 * steadyNanos);
+      putOffHandingBack(
+          (long) (peers.group().participant() * GOLDEN_RATIO % 1 * steadyNanos), nowNanos);
     }
     return isWorthIt && nowNanos - handBackFromNanos >= 0;
+  }
+
+  /**
+   * A large cluster's machine or site has many leads, and each new monitor makes all others ask it
+   * again. So leads go back in the order of their numbers, ten a second, and only if all has stayed
+   * well until then.
+   */
+  void putOffHandingBack(long leastNanos, long nowNanos) {
+    int participant = peers.group().participant();
+    int turn = participant == ControlLog.GROUP ? 0 : participant % TURNS;
+    handBackFromNanos = nowNanos + Math.max(turn * turnNanos, leastNanos);
   }
 
   private LeaderStrain.Signs signsOf(Member member) {
@@ -158,11 +183,11 @@ final class Succession {
   }
 
   boolean handToAWarmOne(Member member) {
-    return handToAny(member, heir -> heir.isReady() && heir.hasRoom());
+    return handToAny(member, Pulse::isWarmAndHasRoom);
   }
 
   private boolean handToAny(Member member, Predicate<Pulse> willDo) {
-    return peers.others().stream().anyMatch(it -> handTo(member, it, 0, willDo));
+    return peers.others().stream().anyMatch(it -> handTo(member, it, willDo));
   }
 
   /**
@@ -175,6 +200,7 @@ final class Succession {
             ? heir.isFarQuickerThan(self.slowdown())
             : heir.isAboutAsQuickAs(self.slowdown());
     return heir.isReady()
+        && (heir.keepsUp() || self.isBehind())
         && (heir.hasRoom() || (self.ledNanos() > catchingUpNanos && wouldDoAsWell));
   }
 
@@ -209,9 +235,9 @@ final class Succession {
         && peers.others().stream().noneMatch(seat -> peers.detector().isThere(seat, _ -> true));
   }
 
-  private boolean handTo(Member member, int seat, long steadyForNanos, Predicate<Pulse> willDo) {
+  private boolean handTo(Member member, int seat, Predicate<Pulse> willDo) {
     try {
-      if (isFit(member, seat, steadyForNanos, willDo)) {
+      if (isFit(member, seat, willDo)) {
         LOG.info("{} hands the lead to seat {}", peers, seat);
         member.handOver(OptionalInt.of(seat));
         return true;
@@ -222,10 +248,13 @@ final class Succession {
     return false;
   }
 
-  private boolean isFit(Member member, int seat, long forNanos, Predicate<Pulse> willDo)
-      throws IOException {
+  private static boolean isSteady(Member member, int seat, long forNanos) {
+    return member.senderTo(seat).filter(sender -> sender.isSteadyFor(forNanos)).isPresent();
+  }
+
+  private boolean isFit(Member member, int seat, Predicate<Pulse> willDo) throws IOException {
     if (member.leaderTerm().isEmpty()
-        || member.senderTo(seat).filter(sender -> sender.isSteadyFor(forNanos)).isEmpty()
+        || !isSteady(member, seat, 0)
         || !willDo.test(peers.detector().ask(seat))) {
       return false;
     }

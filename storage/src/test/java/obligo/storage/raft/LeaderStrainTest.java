@@ -20,12 +20,12 @@ class LeaderStrainTest {
 
   @ParameterizedTest
   @CsvSource({
-    "1, 0, 6, 19",
-    "0, 700, 6, 19",
+    "1, 0, 6, 9",
+    "0, 700, 6, 9",
     "1, 700, 3, -1",
     "0, 500, 25, -1",
     "59000, 0, 1, -1",
-    "61000, 0, 1, 19"
+    "61000, 0, 1, 9"
   })
   void itMustBeBehindForLongAndEitherStarvedOrHung(
       int inStepMs, int uncommittedMs, int slowdown, int second) {
@@ -53,7 +53,7 @@ class LeaderStrainTest {
 
   @Test
   void oneThatSeldomRestsDoesNot() {
-    assertThat(secondInWhichItGivesUp(round -> leading(round % 10, 0, 25))).isBetween(20, 40);
+    assertThat(secondInWhichItGivesUp(round -> leading(round % 10, 0, 25))).isBetween(10, 20);
   }
 
   @Test
@@ -70,6 +70,17 @@ class LeaderStrainTest {
     nowNanos += Duration.ofMinutes(16).toNanos();
 
     assertThat(minutesOfRest()).isOne();
+  }
+
+  @Test
+  void thatItWasStarvedIsRememberedLongAfterItsRest() {
+    strain.noteHandedOver(0);
+    assertThat(strain.wasStarvedLately(0)).isFalse();
+
+    long laterNanos = Duration.ofHours(1).toNanos();
+    strain.noteRelieved(laterNanos);
+    assertThat(strain.wasStarvedLately(laterNanos + Duration.ofMinutes(16).toNanos())).isTrue();
+    assertThat(strain.wasStarvedLately(laterNanos + Duration.ofMinutes(17).toNanos())).isFalse();
   }
 
   @Test

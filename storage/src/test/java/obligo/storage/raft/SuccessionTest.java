@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import obligo.storage.ControlLog;
 import obligo.storage.Group;
 import obligo.storage.Settings;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,23 @@ class SuccessionTest {
     assertThat(IntStream.range(1, 8).mapToLong(each -> waitsMs[each] - waitsMs[each - 1]))
         .allMatch(gapMs -> gapMs >= 400);
     assertThat(waitsMs[7]).isLessThan(5_000);
+  }
+
+  @Test
+  void theLeadsOfALargeClusterGoBackTenASecond() {
+    assertThat(IntStream.of(0, 40, 400, ControlLog.GROUP).mapToLong(this::waitMsOnceAllIsWell))
+        .containsExactly(0L, 4_000L, 40_000L, 0L);
+  }
+
+  @Test
+  void noneGoesBackToAProcessThatDoesNotKeepUpUnlessItsStandInIsBehindToo() {
+    var heir = new Pulse(1, false, true, 0);
+    long hour = Duration.ofHours(1).toNanos();
+
+    assertThat(succession.isWorthHandingBack(heir, new Succession.StandIn(hour, 3, false, false)))
+        .isFalse();
+    assertThat(succession.isWorthHandingBack(heir, new Succession.StandIn(hour, 3, false, true)))
+        .isTrue();
   }
 
   @Test
@@ -60,15 +78,25 @@ class SuccessionTest {
       int ledSeconds, int ofSeatZero, int ofTheStandIn, boolean isCatchingUp, boolean handsBack) {
     var standIn =
         new Succession.StandIn(
-            Duration.ofSeconds(ledSeconds).toNanos(), ofTheStandIn, isCatchingUp);
+            Duration.ofSeconds(ledSeconds).toNanos(), ofTheStandIn, isCatchingUp, false);
 
-    assertThat(succession.isWorthHandingBack(new Pulse(ofSeatZero, false, true, 0), standIn))
+    assertThat(succession.isWorthHandingBack(new Pulse(ofSeatZero, true, true, 0), standIn))
         .isEqualTo(handsBack);
   }
 
   private long waitMsOnceThereIsRoom(int participant) {
     Succession own = successionOf(participant);
     assertThat(own.hasItsTurn(false, 0)).isFalse();
+    return waitMs(own);
+  }
+
+  private long waitMsOnceAllIsWell(int participant) {
+    Succession own = successionOf(participant);
+    own.putOffHandingBack(0, 0);
+    return waitMs(own);
+  }
+
+  private static long waitMs(Succession own) {
     return LongStream.range(0, 60_000)
         .filter(ms -> own.hasItsTurn(true, Duration.ofMillis(ms).toNanos()))
         .findFirst()
