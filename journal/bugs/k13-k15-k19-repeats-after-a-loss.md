@@ -17,7 +17,10 @@ These were recorded as limits of earlier fixes. A model looked at each again at 
 | in 30, and its repeat in 74 | `undecided` | `undecided` | `broken`, before the upgrade |
 | two true ones, in 710 and 720 | `broken` | `undecided` | `undecided` |
 
-So it mends one false alarm, comes too late for the other, and silences true alarms of a healthy source for a whole window. A count that is doubted does not say in which epochs its matches lie. Left to try: to ask again for those, as a [moved](../moving-late-matches.md) instance does, which a folded one cannot.
+So it mends one false alarm, comes too late for the other, and silences true alarms of a healthy source for a whole window. A count that is doubted does not say in which epochs its matches lie.
+
+**A second attempt, which failed too.** The patch now also tells the doubt in which epochs an instance's facts have matches (`Relocation.basisOf`). The two true captures are then `broken` for the rule that looks ahead, so two of the four cases are right. For the one that looks back they are still `undecided`; why was not traced. To ask again, as a [moved](../moving-late-matches.md) instance does, was not built.
+It could not mend the repeat under a rule that looks ahead. That count is exceeded at the moment of the repeat, so the earlier release has given its `broken` before any later one runs.
 
 The marked test is `RelocationTest.norIfAnEarlierReleaseSavedItAsOnTime` (`K13`). It asks for `undecided`, since what is stored is the same as for two true events.
 
