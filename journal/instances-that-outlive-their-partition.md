@@ -49,12 +49,22 @@ If an answer is still missing, the partition stays halted and the command names 
 
 `LostSiteTest.anOpenInstanceOutlivesItsPartitionThoughANodeIsAway` has a silent node, a silent process and a lost site.
 
+## Short rules (K30)
+
+An instance of a short rule had no row, and so no verdict, even if its trigger came after the loss and before the cut. But the store can hold such rules, as it does while a node is away. So the `Salvager` now also puts back each one whose rule reads beyond `readThrough`. The proof above does not depend on a rule's length.
+The first version took every short rule of the last 600 epochs. It gave the same verdicts, and made a row for each instance only to retract it.
+
+**Cost.** Those 600 epochs of the journal are read once more, and a cluster with only short rules uses its store for a while. That was not measured, nor run on real processes.
+
+**Tests.** `SalvagedInstancesTest.soAreThoseOfAClusterWithOnlyShortRules`, and the rule `brief` among its restarts. Before, none of the 20 instances had a verdict.
+
 ## What is still given up
 
-- Instances of `on epoch` and `on start`, which have no rows, and those of rules that are too short to be stored.
+- Instances of `on epoch` and `on start`, which have no rows (`SalvagedInstancesTest`, marked `K30`).
+- One of a short rule in an epoch that the store had copied already, which takes a rule of over 300 epochs and a lasting one beside it. Or one that reads beyond the loss only by its steps.
 - One that reads a gap or an unknown state, even if the gap is older than the loss. A row cannot tell a ledger's gap from a trimmed journal.
 - One of a late trigger that had no row yet.
-- One whose rule is abandoned while it is in doubt, or whose store is lost later, if the journals have dropped what it read. It then gets no verdict, where another would be `undecided`.
+- One whose rule is abandoned while it is in doubt, or whose store is lost later, if the journals have dropped what it read. It then gets no verdict, where another would be `undecided` (marked `K31`). Nothing says whether a version was made before the loss, when the lost log may have had those verdicts. To tell, the loss would have to be logged with the number of the newest version, and the rule be answered for until its rows are out of doubt. That is not built.
 - All of them, if the control log was lost too, or the operator says `--give-up`.
 
 **Cost.** A row in doubt waits until all its nodes have reached `readThrough`, even if one of them decides it later by itself. If the store was never used, the whole journal's lasting instances are judged again.

@@ -17,6 +17,8 @@ import java.util.stream.LongStream;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualMonitor;
 import obligo.engine.Tuning;
+import obligo.golden.KnownBug;
+import obligo.model.VerdictSink;
 import obligo.state.MemoryStateStore;
 import obligo.testbed.simulator.RestorableCluster.Copy;
 import obligo.testbed.simulator.RestorableCluster.Logged;
@@ -38,6 +40,7 @@ class SalvagedInstancesTest {
       rule later on s: sale at tills expect eventually[0,150] paid(id == s.id + 80) at bank
       rule endless on s: sale at tills expect eventually paid(id == s.id + 100) at bank
       rule banned on s: sale at tills expect always[0,200] not paid(id == s.id + 120) at bank
+      rule brief on s: sale at tills expect eventually[0,25] paid(id == s.id + 20) at bank
       rule chained on s: sale at tills
         expect some[0,150] p: paid(id == s.id + 50) at bank
           then eventually[0,150] paid(id == p.id + 50) at bank
@@ -50,6 +53,7 @@ class SalvagedInstancesTest {
     LATER(82),
     ENDLESS(102),
     BANNED(122),
+    BRIEF(22),
     CHAINED(102);
 
     final int after;
@@ -243,6 +247,69 @@ class SalvagedInstancesTest {
 
     assertNoneIsRepeated();
     assertThat(cluster.verdicts("banned", 1, cut - 100, cut)).hasSize(100).containsOnly(BROKEN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soAreThoseOfAClusterWithOnlyShortRules(boolean losesTheStore) {
+    cluster =
+        clusterWith(
+            "rule short on s: sale at tills expect always[0,55] not refund(id == s.id) at bank");
+    Copy copy = cluster.copy(1);
+    cluster.trade(200);
+
+    loseAndAccept(copy, 0);
+    cluster.trade(30);
+    if (losesTheStore) {
+      loseTheStore(1);
+    }
+    cluster.trade(300);
+    cluster.rest();
+
+    assertNoneIsRepeated();
+    assertThat(cluster.verdicts("short", 1, cut - 20, cut)).hasSize(20).containsOnly(MET);
+    assertThat(cluster.claimsThatAllIsLogged()).isTrue();
+    assertThat(cluster.virtual.journal(1).first()).as("trimmed").isGreaterThan(cut);
+  }
+
+  @Test
+  @KnownBug(value = "K30", fails = "that were open at the cut")
+  void andThoseOfEpochs() {
+    cluster = clusterWith("rule t on epoch expect always[0,150] not refund at bank");
+    Copy copy = cluster.copy(1);
+    cluster.trade(200);
+
+    loseAndAccept(copy, 0);
+    cluster.trade(300);
+    cluster.rest();
+
+    assertNoneIsRepeated();
+    assertThat(cluster.verdicts("t", VerdictSink.NONE, cut - 20, cut))
+        .as("that were open at the cut")
+        .hasSize(20);
+  }
+
+  /** The operator gives them up only after the loss, so none can have had a verdict by that. */
+  @Test
+  @KnownBug(value = "K31", fails = "that were abandoned in doubt")
+  void oneThatIsAbandonedWhileItIsInDoubtIsUndecided() {
+    String rule =
+        "rule far on s: sale at tills expect always[0,900] not refund(id == s.id) at bank\n";
+    String other = "rule other on s: sale at tills expect eventually[0,5] paid(id == s.id) at bank";
+    cluster = clusterWith(rule + other);
+    Copy copy = cluster.copy(1);
+    cluster.trade(200);
+
+    loseAndAccept(copy, 0);
+    cluster.change(other, "far");
+    cluster.trade(300);
+    cluster.rest();
+
+    assertNoneIsRepeated();
+    assertThat(cluster.verdicts("far", 1, 0, 200))
+        .as("that were abandoned in doubt")
+        .hasSize(200)
+        .containsOnly(UNDECIDED);
   }
 
   private void loseTheStore(int node) {

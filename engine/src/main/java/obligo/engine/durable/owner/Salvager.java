@@ -1,13 +1,17 @@
 package obligo.engine.durable.owner;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import obligo.engine.durable.rows.DurableContext;
+import obligo.engine.rules.Plans;
 import obligo.model.Batch;
 import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.SavedEpochs;
+import obligo.planner.Lookup;
 import obligo.protocol.InstanceId;
 import obligo.state.Tables;
 import obligo.verdicts.VerdictProducer;
@@ -17,10 +21,10 @@ import obligo.verdicts.shelf.ShelvedSet;
 import obligo.verdicts.triggers.Triggers;
 
 /**
- * After a partition's loss, puts the lasting instances before its cut back on the log's shelf, in
- * order: the store's rows, and for later epochs those that the journal's events trigger. The {@link
- * Judge} retracts any that may have had its verdict. The shelf's end tells a successor where to go
- * on.
+ * After a partition's loss, puts the instances that may be open before its cut back on the log's
+ * shelf, in order: the store's rows, and for later epochs those that the journal's events trigger.
+ * The {@link Judge} retracts any that may have had its verdict. The shelf's end tells a successor
+ * where to go on.
  */
 public final class Salvager {
   /** Added to an event's index, this is an entry that no pending set has used. */
@@ -39,9 +43,17 @@ public final class Salvager {
   private final DurableOwner owner;
   private final long cut;
   private final long copied;
+  private final Plans plans;
+  private final long readThrough;
+
+  /** No instance of a short rule before this epoch reads one that a lost verdict could not. */
+  private final long shortOnesFrom;
 
   /** Those that have rows already, in the epoch that is being read. It was copied in part. */
   private final Set<Instance> withRows = new HashSet<>();
+
+  /** How far ahead its rules read. */
+  private final Map<Integer, Long> reachOfRule = new HashMap<>();
 
   private Batch read = Batch.sealed(0, List.of());
   private boolean isReading;
@@ -62,6 +74,9 @@ public final class Salvager {
     this.owner = owner;
     cut = shelved.lostVerdicts().cut();
     copied = Math.min(cut, Copier.saved(tables));
+    plans = context.plans();
+    readThrough = shelved.lostVerdicts().readThrough();
+    shortOnesFrom = readThrough - 2 * context.durability().ageEpochs();
   }
 
   /** The first epoch that it has not finished, or {@link Epochs#FOREVER}. */
@@ -103,6 +118,7 @@ public final class Salvager {
   private int begin(long epoch) {
     int work = 1;
     withRows.clear();
+    reachOfRule.clear();
     for (InstanceId from = InstanceId.firstOf(epoch); from.epoch() == epoch; ) {
       InstanceTable.Page page =
           instances.scan(from, StepOrder.afterInstancesOf(epoch), ROWS_A_PAGE);
@@ -118,8 +134,9 @@ public final class Salvager {
     } else if (epoch < journal.released()) {
       // An epoch is released only once the store has all its open instances.
       goTo(journal.released());
-    } else if (!intake.takesAny(epoch)) {
-      goTo(Math.min(pending.endOfVersionAt(epoch), intake.nextChangeAfter(epoch)));
+    } else if (epoch < shortOnesFrom && !intake.takesAny(epoch)) {
+      long change = Math.min(pending.endOfVersionAt(epoch), intake.nextChangeAfter(epoch));
+      goTo(Math.min(change, shortOnesFrom));
     } else {
       read = journal.read(epoch);
       // A late trigger's instance may have been given up as it was declared.
@@ -148,7 +165,7 @@ public final class Salvager {
     for (int rule : triggers.rulesOf(event)) {
       var key = new ShelfKey(epoch, FIRST_ENTRY + index, rule);
       if (triggers.version().starts().of(rule) <= epoch
-          && intake.takes(epoch, rule)
+          && (intake.takes(epoch, rule) || readsBeyondTheLoss(epoch, rule))
           && !key.isBefore(shelved.nextKey())
           && !withRows.contains(new Instance(index, rule))) {
         shelved.takeBack(key, index);
@@ -156,6 +173,18 @@ public final class Salvager {
       }
     }
     return work;
+  }
+
+  /** Any other instance of a short rule would only be retracted. */
+  private boolean readsBeyondTheLoss(long epoch, int rule) {
+    return reachOfRule.computeIfAbsent(
+            rule,
+            _ ->
+                Plans.allLookups(plans.inForceAt(epoch).rule(rule))
+                    .mapToLong(Lookup::last)
+                    .max()
+                    .orElse(0))
+        > readThrough - epoch;
   }
 
   private void goTo(long epoch) {
