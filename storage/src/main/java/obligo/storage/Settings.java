@@ -2,8 +2,6 @@ package obligo.storage;
 
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.InstantSource;
 
 /**
  * How one process keeps its replicas.
@@ -21,7 +19,7 @@ public record Settings(
     Path directory,
     long journalEpochs,
     long verdictBytes,
-    InstantSource verdictExpiry,
+    Expiry verdictExpiry,
     long reserveBytes,
     Duration electionTimeout,
     int segmentBytes) {
@@ -41,7 +39,7 @@ public record Settings(
         directory,
         3_000,
         Long.MAX_VALUE,
-        InstantSource.fixed(Instant.MIN),
+        Expiry.NEVER,
         256L << 20,
         Duration.ofMillis(600),
         USUAL_SEGMENT_BYTES);
@@ -97,7 +95,7 @@ public record Settings(
         segmentBytes);
   }
 
-  public Settings withVerdictExpiry(InstantSource verdictExpiry) {
+  public Settings withVerdictExpiry(Expiry verdictExpiry) {
     return new Settings(
         process,
         directory,

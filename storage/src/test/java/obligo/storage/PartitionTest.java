@@ -23,6 +23,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import obligo.formats.CursorRefused;
 import obligo.formats.LogPosition;
@@ -363,6 +364,7 @@ class PartitionTest {
           settings -> settings.withVerdictExpiry(() -> Instant.now().minus(Duration.ofHours(2)));
       fill(cluster.startAll(), 0, 5);
       assertHolds(cluster.at(2), 0, 5 * CHUNK);
+      awaitSaved(cluster, 2, 4 * CHUNK);
       int[] hoursOld = {4, 3, 1, 3};
       for (int chunk = 0; chunk < hoursOld.length; chunk++) {
         Files.setLastModifiedTime(
@@ -378,6 +380,62 @@ class PartitionTest {
       assertThatThrownBy(() -> cluster.at(2).read(0, 1)).isInstanceOf(CursorRefused.class);
       assertHolds(cluster.at(1), 0, 6 * CHUNK);
     }
+  }
+
+  /** The machine's clock is a week behind, so all that it dates has expired already. */
+  @Test
+  void noChunkExpiresByTheMachinesDate() throws IOException {
+    Instant present = Instant.now().plus(Duration.ofDays(7));
+    try (var cluster = Partitions.cluster(root)) {
+      cluster.tuning =
+          settings ->
+              settings.withVerdictExpiry(
+                  expiry(present.minus(Duration.ofDays(1)), () -> FileTime.from(present)));
+      fill(cluster.startAll(), 0, 5);
+      assertHolds(cluster.at(2), 0, 5 * CHUNK);
+
+      fill(cluster, 5, 8);
+
+      for (int seat : cluster.seats()) {
+        assertHolds(cluster.at(seat), 0, 8 * CHUNK);
+      }
+    }
+  }
+
+  @Test
+  void oneThatHasNoDateIsKeptUntilItHasGotOneAndThatHasExpired() throws IOException {
+    var date = new AtomicReference<>(Expiry.UNDATED);
+    try (var cluster = Partitions.cluster(root)) {
+      cluster.tuning = settings -> settings.withVerdictExpiry(expiry(Instant.now(), date::get));
+      fill(cluster.startAll(), 0, 5);
+      assertHolds(cluster.at(2), 0, 5 * CHUNK);
+
+      awaitSaved(cluster, 2, CHUNK);
+      date.set(FileTime.fromMillis(1000));
+      fill(cluster, 5, 8);
+
+      await("the first is gone", () -> cluster.at(2).first() >= CHUNK);
+    }
+  }
+
+  /** Only a chunk that a saved snapshot names can expire. */
+  private static void awaitSaved(Cluster<LogPartition> cluster, int seat, long verdicts) {
+    Path snapshot = cluster.disk(seat).resolve("partition-7/snapshot");
+    await("it is saved", () -> savedEnd(snapshot) >= verdicts);
+  }
+
+  private static Expiry expiry(Instant through, Supplier<FileTime> date) {
+    return new Expiry() {
+      @Override
+      public Instant instant() {
+        return through;
+      }
+
+      @Override
+      public void date(Path file) throws IOException {
+        Files.setLastModifiedTime(file, date.get());
+      }
+    };
   }
 
   @Test

@@ -103,7 +103,6 @@ public final class Host implements AutoCloseable {
   private final RefusedTokenCalls refusedTokens;
   private final StreamCalls streams;
   private final AgreedClock clock;
-  private volatile Optional<ChunkDates> chunkDates = Optional.empty();
   private final SinkReports sinks;
   private final SettlingIn settlingIn = new SettlingIn(System.nanoTime());
   private final AlerterHeartbeat alerter = new AlerterHeartbeat();
@@ -379,7 +378,6 @@ public final class Host implements AutoCloseable {
 
   private Settings storeSettings(Path folder, Deployment deployment) {
     Duration age = Duration.ofDays(deployment.settings().verdictRetentionDays());
-    chunkDates = age.isZero() ? Optional.empty() : Optional.of(new ChunkDates(folder));
     return Settings.defaults(name, folder)
         .withReserveBytes(deployment.settings().limits().minFreeDiskMib() << 20)
         .withVerdictExpiry(new VerdictExpiry(age, clock, InstantSource.system()))
@@ -702,7 +700,6 @@ public final class Host implements AutoCloseable {
       var _ = dialHubs();
       dialNextStandby();
     }
-    chunkDates.ifPresent(dates -> dates.tend(System.currentTimeMillis(), clock.laterMs()));
   }
 
   public ProcessReport report(Depth depth) {

@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import obligo.storage.Expiry;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,38 +21,39 @@ class VerdictExpiryTest {
   @ParameterizedTest
   @CsvSource({"100, 93", "108, 93", "92, 85"})
   void oneWrongClockMakesNoVerdictOlder(int ownDay, int expiredThrough) {
-    assertThat(expiry(ownDay, completedFuture(day(100).toEpochMilli())))
+    assertThat(expiry(ownDay, completedFuture(day(100).toEpochMilli())).instant())
         .isBetween(day(expiredThrough), day(expiredThrough).plusSeconds(1));
   }
 
   @Test
   void nothingExpiresUntilAnotherClockHasBeenHeard() {
-    assertThat(expiry(108, new CompletableFuture<>())).isEqualTo(Instant.MIN);
+    assertThat(expiry(108, new CompletableFuture<>()).instant()).isEqualTo(Instant.MIN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 100", "92, 100", "108, 108"})
+  void norDoesItGiveAFileAnEarlierDate(int ownDay, int datedDay, @TempDir Path folder)
+      throws IOException {
+    Path chunk = Files.createFile(folder.resolve("0.chunk"));
+
+    expiry(ownDay, completedFuture(day(100).toEpochMilli())).date(chunk);
+
+    assertThat(Files.getLastModifiedTime(chunk).toInstant()).isEqualTo(day(datedDay));
   }
 
   @Test
-  void whatASlowClockHasDatedIsDatedAgainUpToTheMomentWhenItIsMended(@TempDir Path folder)
-      throws IOException {
-    Path archive = Files.createDirectories(folder.resolve("partition-0/archive"));
-    var dates = new ChunkDates(folder);
-    dates.tend(day(92).toEpochMilli(), day(100).toEpochMilli());
-    Path fetched =
-        Files.setLastModifiedTime(
-            Files.createFile(archive.resolve("9.chunk")), FileTime.from(day(92).plusSeconds(1)));
-    Path earlier =
-        Files.setLastModifiedTime(
-            Files.createFile(archive.resolve("0.chunk")), FileTime.from(day(95)));
+  void aFileHasNoDateUntilAnotherClockHasBeenHeard(@TempDir Path folder) throws IOException {
+    Path chunk = Files.createFile(folder.resolve("0.chunk"));
 
-    dates.tend(day(100).toEpochMilli(), day(100).toEpochMilli());
+    expiry(92, new CompletableFuture<>()).date(chunk);
 
-    assertThat(Files.getLastModifiedTime(fetched).toInstant()).isEqualTo(day(100));
-    assertThat(Files.getLastModifiedTime(earlier).toInstant()).isEqualTo(day(95));
+    assertThat(Files.getLastModifiedTime(chunk)).isEqualTo(Expiry.UNDATED);
   }
 
-  private static Instant expiry(int ownDay, CompletableFuture<Long> peersMs) {
+  private static VerdictExpiry expiry(int ownDay, CompletableFuture<Long> peersMs) {
     InstantSource own = InstantSource.fixed(day(ownDay));
     var agreed = new AgreedClock(List.of("a", "b"), _ -> peersMs, () -> 0, own::millis);
-    return new VerdictExpiry(Duration.ofDays(7), agreed, own).instant();
+    return new VerdictExpiry(Duration.ofDays(7), agreed, own);
   }
 
   private static Instant day(int number) {

@@ -1,7 +1,6 @@
 package obligo.storage.disk;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -125,7 +124,7 @@ public record Catalog(List<ArchiveFile> roots, Boundary first, Boundary end) {
         ArchiveFile chunk = chunkWith(verdict, disk);
         // A lost list before it stood for more than its own bytes.
         offset = Math.max(first.offset(), chunk.start().offset());
-        if (Files.getLastModifiedTime(disk.pathOf(chunk)).toInstant().isAfter(time)) {
+        if (!disk.isOldBy(time, chunk)) {
           break;
         }
         verdict = chunk.end();

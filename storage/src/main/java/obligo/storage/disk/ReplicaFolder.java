@@ -6,6 +6,8 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongPredicate;
@@ -15,6 +17,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import obligo.formats.ByteRope;
 import obligo.formats.DurableFiles;
+import obligo.storage.Expiry;
 import obligo.verdicts.shelf.ShelfManifest;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.util.FileUtils;
@@ -48,6 +51,7 @@ public final class ReplicaFolder {
 
   private final Path root;
   private final Path archive;
+  private final Expiry expiry;
   private final IncomingFolder incoming;
   private final LentFiles lent;
   private final DropMark dropMark;
@@ -67,6 +71,11 @@ public final class ReplicaFolder {
   private volatile Snapshot snapshot = Snapshot.NONE;
 
   public ReplicaFolder(Path root, RaftGroupId group) {
+    this(root, group, Expiry.NEVER);
+  }
+
+  public ReplicaFolder(Path root, RaftGroupId group, Expiry expiry) {
+    this.expiry = expiry;
     this.root = root;
     this.archive = root.resolve("archive");
     Path fetched = root.resolve("incoming");
@@ -131,6 +140,19 @@ public final class ReplicaFolder {
     return file.isLostIn(pathOf(file));
   }
 
+  /**
+   * Whether a chunk has had no verdict after that time. One with no date gets it now, if it can.
+   */
+  boolean isOldBy(Instant time, ArchiveFile chunk) throws IOException {
+    FileTime date = Files.getLastModifiedTime(pathOf(chunk));
+    if (date.equals(Expiry.UNDATED)) {
+      expiry.date(pathOf(chunk));
+      return false;
+    }
+    // One that no saved snapshot names still has the machine's date.
+    return chunk.end() <= snapshot.catalog().end().count() && !date.toInstant().isAfter(time);
+  }
+
   /** Puts a {@link LossNote} in the file's place, and keeps what is left of it. */
   public void giveUp(ArchiveFile file, long beforeEpoch) throws IOException {
     Path path = pathOf(file);
@@ -143,8 +165,14 @@ public final class ReplicaFolder {
   }
 
   public void moveToLost(Path file) throws IOException {
-    Path remains = Files.createDirectories(root.resolve("lost")).resolve(file.getFileName());
+    Path remains = remainsOf(file);
+    Files.createDirectories(remains.resolveSibling(""));
     Files.move(file, remains, StandardCopyOption.REPLACE_EXISTING);
+  }
+
+  /** Where what is left of a file lies once it has been given up, if anything does. */
+  Path remainsOf(Path file) {
+    return root.resolve("lost").resolve(file.getFileName());
   }
 
   public EntrySizes entrySizes() {
@@ -370,6 +398,7 @@ public final class ReplicaFolder {
     if (file.end() <= snapshot.catalog().end().count()) {
       return List.of();
     }
+    expiry.date(pathOf(file));
     DurableFiles.sync(pathOf(file));
     return filesListedIn(file);
   }
@@ -425,6 +454,7 @@ public final class ReplicaFolder {
 
   /** Moves a fetched file into the archive, or deletes it: a second sync would prove nothing. */
   public void adopt(ArchiveFile file) throws IOException {
+    expiry.date(incomingPathOf(file));
     adopt(incomingPathOf(file), pathOf(file));
   }
 

@@ -50,7 +50,7 @@ public final class Replica implements AutoCloseable {
   public Replica(
       Settings settings, Peers peers, Path directory, Supplier<Optional<Duration>> slowSync) {
     this.peers = peers;
-    this.disk = new ReplicaFolder(directory, peers.groupId());
+    this.disk = new ReplicaFolder(directory, peers.groupId(), settings.verdictExpiry());
     this.supervisor = new ReplicaSupervisor(settings, peers, disk, slowSync);
     this.receiving =
         new ThreadPoolExecutor(
