@@ -38,7 +38,7 @@ The cut must lie above all that may have been judged. If the control log and the
 | --- | --- |
 | instances that the saved events decide by the time of `accept-loss`, of epochs that were granted | yes, unless a process still remembers how far the partition had come. It may have logged its whole grant, which reaches 5 s ahead, while it was cut off from the control log |
 | some instances that the saved events do not yet decide | no, they had no verdict. Long-lived ones [are kept](instances-that-outlive-their-partition.md), and that page says which are not |
-| the sound parts of a file of verdicts that every replica has damaged | not in every format. In this one [nothing ties them to this history](bugs/w57-a-torn-copy.md#a-list-that-no-replica-has) |
+| the sound parts of a file of verdicts that every replica has damaged | no, and [most are served](bugs/w57-a-torn-copy.md#the-sound-blocks-of-a-damaged-chunk-k32). Nothing ties those of a copy that is cut short to this history |
 
 Tests: `AcceptedLossTest` (`judged-twice`), `ArchiveTest` (`W57-rest`).
 

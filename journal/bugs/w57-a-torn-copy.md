@@ -33,8 +33,25 @@ and only an answer from both counts. The word lapses after 20 s, so that it does
 Giving up a list took all the sound chunks beneath it. A list says nothing that its files do not, so a replica now makes it again from them, and the checksum above it proves the result (`LostList`). That needs no operator, and no agreement.
 It reads all those chunks once, up to 4 GiB. `TooManyFaultsTest.aListThatNoReplicaHasIsMadeAgainFromTheFilesBeneathIt` failed before.
 
-This fails if one of those files is damaged too, or retention has dropped it. What is then given up stays on the disk, as do the whole blocks of a damaged chunk, but is not served. Only the lost checksum tied it to this history:
+This fails if one of those files is damaged too, or retention has dropped it. What is then given up stays on the disk, but is not served. Only the lost checksum tied it to this history:
 a block's own checksum fits just as well in a copy of a history that a restore has undone. `ArchiveTest.theSoundChunksBeneathItCanStillBeRead` is marked for that.
+
+## The sound blocks of a damaged chunk (K32)
+
+One flipped bit at each replica cost all of a chunk's 16 MiB. Each block has a checksum of its own, but that does not say of which history it is.
+
+**Fix.** A chunk is written from start to end in one history. So a replica now serves the sound blocks of its own damaged copy, if the headers still lead to the chunk's length, count and last history, which the catalog has. Each damaged block is a hole. No format changes, and the replicas need agree on nothing.
+
+| option, weighed by reading | why not |
+| --- | --- |
+| Put the leader's id in each block, so that the chain of histories can be checked | The chain proves only what follows the damage. What precedes it may be of an undone branch with the same start. So a copy that is cut short gains nothing |
+| Put the three copies together, and check the chunk's checksum | It would lose nothing if they are damaged in different places, and is left to try. A replica must first learn to send a file that it knows to be damaged |
+
+**Test.** `ArchiveTest.theSoundBlocksOfAChunkThatWasGivenUpAreReadIfTheyAreOfThisHistory`.
+
+**Cost.** Replicas can differ in what they serve of such a chunk, and a backup or a fetch carries only the note. A cursor within it is refused by a replica that has no such copy, as any was before. It assumes that nobody has overwritten only part of the file with another history's.
+
+**What is left.** A copy that is cut short, or damaged in a block's length or count, is still given up whole. So are the chunks beneath a list that cannot be made again.
 
 ## Still open
 

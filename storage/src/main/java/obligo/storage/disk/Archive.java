@@ -28,6 +28,8 @@ import obligo.formats.VerdictBlock;
 import obligo.storage.LogRange;
 import obligo.storage.StoredBlock;
 import obligo.storage.VerdictProbe;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A partition's verdicts: sealed chunks, and one that grows. That one is never synced, since the
@@ -38,6 +40,7 @@ import obligo.storage.VerdictProbe;
  * </pre>
  */
 public final class Archive implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Archive.class);
   private static final int HEADER_BYTES = 4 * Integer.BYTES;
   private static final int LONGEST_HOLE = 1 << 29;
   private static final int SCAN_BYTES = 256 << 10;
@@ -95,12 +98,16 @@ public final class Archive implements AutoCloseable {
   /** Whole blocks that lie together in one chunk. */
   private record Run(long chunk, long first, long offset, int bytes) {}
 
+  /** The blocks of this replica's damaged copy of a chunk that was given up, if they are known. */
+  private record Remains(ArchiveFile chunk, Optional<Index> index) {}
+
   private final ReplicaFolder disk;
   private final Repairs repairs;
   private final int filesInList;
   private final SequencedMap<ArchiveFile, Index> indexes = new LinkedHashMap<>();
   private final CRC32C checksum = new CRC32C();
   private final ArchiveIndex summaries;
+  private volatile Optional<Remains> lastRemains = Optional.empty();
   private Catalog sealed;
   private Index growing;
   private LogPosition last;
@@ -288,8 +295,43 @@ public final class Archive implements AutoCloseable {
     }
     ArchiveFile chunk = catalog.chunkWith(number, disk);
     return disk.isLost(chunk)
-        ? List.of(hole(number, catalog.positionAfter(chunk, disk)))
+        ? remainsFrom(number, maxBytes, chunk, catalog.positionAfter(chunk, disk))
         : read(indexOf(chunk).runFrom(number, maxBytes));
+  }
+
+  /** The sound blocks of a file that was given up, with a hole for each of the others. */
+  private List<StoredBlock> remainsFrom(
+      long number, int maxBytes, ArchiveFile file, LogPosition end) {
+    Path copy = disk.remainsOf(disk.pathOf(file));
+    try {
+      Optional<Index> index = indexOfRemains(file, copy, end);
+      if (index.isPresent()) {
+        return read(index.get().runFrom(number, maxBytes), copy, /* leavesOutDamage= */ true);
+      }
+    } catch (IOException e) {
+      LOG.debug("Nothing more can be read of {}", copy, e);
+    }
+    return List.of(hole(number, end));
+  }
+
+  /**
+   * A block's own checksum fits just as well in a history that a restore has undone. But a chunk is
+   * written from start to end in one history, so a copy that ends where this one's does is its own.
+   */
+  private Optional<Index> indexOfRemains(ArchiveFile file, Path copy, LogPosition end)
+      throws IOException {
+    Optional<Remains> known = lastRemains.filter(it -> it.chunk().equals(file));
+    if (known.isPresent()) {
+      return known.get().index();
+    }
+    Index index = new Index(file.first());
+    boolean isOurs =
+        file.isChunk()
+            && scan(copy, file.start(), index::add).position().equals(end)
+            && index.bytes() == file.bytes();
+    var found = new Remains(file, Optional.of(index).filter(_ -> isOurs));
+    lastRemains = Optional.of(found);
+    return found.index();
   }
 
   /** A block that leaves out all its verdicts, so that those after it keep their numbers. */
@@ -299,8 +341,12 @@ public final class Archive implements AutoCloseable {
   }
 
   private List<StoredBlock> read(Run run) throws IOException {
+    return read(run, disk.chunkFile(run.chunk()), /* leavesOutDamage= */ false);
+  }
+
+  private static List<StoredBlock> read(Run run, Path chunk, boolean leavesOutDamage)
+      throws IOException {
     ByteBuffer frames = ByteBuffer.allocate(run.bytes());
-    Path chunk = disk.chunkFile(run.chunk());
     try (RandomAccessFile file = new RandomAccessFile(chunk.toFile(), "r")) {
       file.seek(run.offset());
       file.readFully(frames.array());
@@ -313,8 +359,12 @@ public final class Archive implements AutoCloseable {
           new StoredBlock(number, frames.getInt(), frames.getInt(), new byte[length]);
       int expected = frames.getInt();
       frames.get(block.bytes());
-      check(checksumOf(block) == expected, chunk);
-      blocks.add(block);
+      if (checksumOf(block) == expected) {
+        blocks.add(block);
+      } else {
+        check(leavesOutDamage && block.count() > 0 && block.history() >= 0, chunk);
+        blocks.add(hole(number, new LogPosition(block.end(), block.history())));
+      }
     }
     return blocks;
   }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -14,10 +16,14 @@ import obligo.formats.LogPosition;
 import obligo.formats.VerdictBlock;
 import obligo.golden.KnownBug;
 import obligo.model.Verdict;
+import obligo.storage.Expiry;
+import obligo.storage.StoredBlock;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ArchiveTest {
   private static final int LEADER = 7;
@@ -189,6 +195,65 @@ class ArchiveTest {
           .replay((_, _, epoch, _, _, _) -> epochs.add(epoch));
       assertThat(epochs).as("the verdicts of a sound chunk").containsExactly(6L);
     }
+  }
+
+  @ParameterizedTest(name = "byte {0} of {1}")
+  @CsvSource({"20, ours, 1 2 3", "-1, ours, 0 1 2", "5, ours, ''", "9, ours, ''", "20, undone, ''"})
+  void theSoundBlocksOfAChunkThatWasGivenUpAreReadIfTheyAreOfThisHistory(
+      int damagedByte, String history, String left) throws IOException {
+    ReplicaFolder disk = disk("ours");
+    try (Archive ours = open(disk);
+        Archive undone = open(disk("undone"))) {
+      for (int epoch = 0; epoch < 4; epoch++) {
+        append(ours, epoch);
+        append(undone, epoch == 2 ? 9 : epoch);
+      }
+      ArchiveFile chunk = ours.seal(Long.MAX_VALUE).roots().getFirst();
+      byte[] copy = Files.readAllBytes(disk(history).chunkFile(0));
+      copy[Math.floorMod(damagedByte, copy.length)] ^= 1;
+      Files.write(disk.chunkFile(0), copy);
+      disk.giveUp(chunk, 20);
+
+      List<String> epochs = new ArrayList<>();
+      for (long next = 0; next < 4; ) {
+        StoredBlock block = ours.read(next, 0).getFirst();
+        assertThat(block.first()).isEqualTo(next);
+        assertThat(ours.contains(new LogPosition(block.end(), block.history()))).isTrue();
+        new VerdictBlock(block.bytes()).replay((_, _, epoch, _, _, _) -> epochs.add("" + epoch));
+        next = block.end();
+      }
+      assertThat(String.join(" ", epochs)).isEqualTo(left);
+    }
+  }
+
+  @Test
+  void aFetchedChunkHasItsDateBeforeItIsPartOfTheArchive() throws IOException {
+    var date = FileTime.fromMillis(4_000_000);
+    Path place = root.resolve("behind/archive/0.chunk");
+    var expiry =
+        new Expiry() {
+          @Override
+          public Instant instant() {
+            return Instant.MIN;
+          }
+
+          @Override
+          public void date(Path file) throws IOException {
+            assertThat(place).doesNotExist();
+            Files.setLastModifiedTime(file, date);
+          }
+        };
+    var behind = new ReplicaFolder(root.resolve("behind"), RaftGroupId.emptyGroupId(), expiry);
+    var _ = behind.recover();
+    try (Archive ahead = archive("ahead", 0, 1)) {
+      ArchiveFile chunk = ahead.seal(Long.MAX_VALUE).roots().getFirst();
+      Files.createDirectories(behind.root().resolve("incoming"));
+      Files.copy(disk("ahead").pathOf(chunk), behind.incomingPathOf(chunk));
+
+      behind.adopt(chunk);
+    }
+
+    assertThat(Files.getLastModifiedTime(place)).isEqualTo(date);
   }
 
   private static void assertIsWhole(Archive archive, ReplicaFolder disk) throws IOException {
