@@ -101,9 +101,9 @@ public enum Format {
    * version 5 adds other nodes' late events. In version 6 an obligation may have only a prefix of
    * its key, and a group fewer than eight shares. Version 7 says whether a late event's time is
    * exact, and version 8 whether it may be a repeat. In version 9 a gap may hold only from some
-   * instance on.
+   * instance on. In version 10 each gap has a row of its own.
    */
-  STATE_STORE(Scope.STORED, 'Q', 1, 9),
+  STATE_STORE(Scope.STORED, 'Q', 1, 10),
 
   /** The frames and datagrams of a connection between two processes. */
   LINK(Scope.BETWEEN_PROCESSES, 'L', 4),

@@ -4,6 +4,7 @@ import static obligo.logic.Certainty.FALSE;
 import static obligo.logic.Certainty.TRUE;
 import static obligo.logic.Certainty.UNKNOWN;
 
+import java.util.List;
 import obligo.logic.Formula.Some;
 
 /**
@@ -90,13 +91,14 @@ final class Binder {
   /** The better of {@code floor} and the stand-ins of one epoch. */
   private long standInsAt(long epoch, long floor) {
     long best = floor;
+    List<Stretch> gaps = facts.gapsAround(epoch, epoch);
     for (int node : valuation.scope().members(some.slot())) {
       Occurrence standIn = Occurrence.standIn(node, epoch);
       long open = -assumed.answered(facts.heardFrom(node), epoch);
       if (open > best && facts.relevant().stream().anyMatch(each -> each.holds(node, epoch))) {
         best = Math.max(best, Math.min(open, body(standIn, assumed.withGapsAs(UNKNOWN))));
       }
-      if (assumed.gap() > best && facts.gaps().stream().anyMatch(gap -> gap.holds(node, epoch))) {
+      if (assumed.gap() > best && gaps.stream().anyMatch(gap -> gap.holds(node, epoch))) {
         best = Math.max(best, Math.min(assumed.gap(), body(standIn, assumed)));
       }
     }

@@ -25,6 +25,9 @@ public final class Facts {
   /** To judge a formula for one stand-in costs about as much as so many simple instances. */
   private static final int WORK_OF_A_STAND_IN = 8;
 
+  /** To walk so many shared gaps costs about as much as one simple instance. */
+  private static final int GAPS_A_UNIT = 16;
+
   private final long earliest;
   private long workOnStandIns;
   private SlotFacts[] slots = new SlotFacts[0];
@@ -66,7 +69,7 @@ public final class Facts {
       int had = slots.length;
       slots = Arrays.copyOf(slots, slotCount);
       for (int slot = had; slot < slotCount; slot++) {
-        slots[slot] = new SlotFacts(earliest);
+        slots[slot] = new SlotFacts(earliest, walked -> workOnStandIns += walked / GAPS_A_UNIT);
       }
     }
     while (size < slotCount) {
@@ -101,9 +104,9 @@ public final class Facts {
     slot(slot).gap(node, from, to);
   }
 
-  /** The same for all the gaps of its place that lie in some epochs. */
+  /** The same for all the gaps of its place that lie in some epochs. They are not copied. */
   public void gaps(int slot, NodeGaps all, long from, long to) {
-    all.forEachIn(from, to, slot(slot)::gap);
+    slot(slot).gaps(all, from, to);
   }
 
   /** No node was asked about these epochs of an event's slot, so they are unknown for good. */
@@ -205,7 +208,7 @@ public final class Facts {
         .anyMatch(slot -> slot.hasEvents() && slot.rows().total(epoch, epoch) > 0);
   }
 
-  /** How many matches, changes and gaps are held. */
+  /** How many matches, changes and gaps are held. Shared gaps count once they have been walked. */
   public int size() {
     int sum = 0;
     for (int slot = 0; slot < size; slot++) {

@@ -32,7 +32,7 @@ public final class FactsCodec {
       Facts facts, int slot, long through, Consumer<Event> fields, ByteWriter out) {
     SlotFacts known = facts.slot(slot);
     List<Stretch> gaps =
-        known.gaps().stream()
+        known.gapsAround(0, through).stream()
             .filter(gap -> gap.to() >= 0 && gap.from() <= through)
             .flatMap(gap -> gap.nodes().mapToObj(node -> new Stretch(node, gap.from(), gap.to())))
             .toList();

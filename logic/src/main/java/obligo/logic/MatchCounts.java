@@ -4,6 +4,7 @@ import static obligo.logic.Certainty.FALSE;
 import static obligo.logic.Certainty.TRUE;
 
 import java.util.Comparator;
+import java.util.List;
 import obligo.logic.Formula.Count;
 import obligo.model.Epochs;
 
@@ -38,9 +39,10 @@ final class MatchCounts {
   static Signal gaps(
       SlotFacts facts, long from, long to, long first, long last, Assumptions assumed) {
     Signal signal = Signal.constant(first, last, FALSE);
-    facts.gaps().sort(Comparator.comparingLong(Stretch::from));
+    List<Stretch> gaps = facts.gapsAround(first + from, last + to);
+    gaps.sort(Comparator.comparingLong(Stretch::from));
     long end = Long.MIN_VALUE;
-    for (Stretch gap : facts.gaps()) {
+    for (Stretch gap : gaps) {
       end = Math.max(end, gap.to());
       signal.mark(gap.from() - to, end - from, assumed.gap());
     }

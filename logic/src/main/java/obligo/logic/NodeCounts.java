@@ -58,7 +58,7 @@ final class NodeCounts {
     candidates = new long[1 + late.size()];
     holding = new long[candidates.length];
     unknown = new long[candidates.length];
-    for (Stretch gap : ofState ? List.<Stretch>of() : facts.gaps()) {
+    for (Stretch gap : ofState ? List.<Stretch>of() : facts.gapsAround(first, last)) {
       if (gap.node() != EVERY_NODE && gap.meets(first, last)) {
         comingGaps.add(gap);
       }
@@ -86,7 +86,7 @@ final class NodeCounts {
       signal.append(judge(nodes, epoch, end, assumed));
       epoch = end + 1;
     }
-    for (Stretch gap : facts.gaps()) {
+    for (Stretch gap : facts.ownGaps()) {
       if (gap.node() == EVERY_NODE && gap.meets(first, last)) {
         Signal blind = Signal.constant(first, last, FALSE);
         blind.mark(gap.from(), gap.to(), assumed.gap());
@@ -98,7 +98,7 @@ final class NodeCounts {
 
   /** The count at the first epoch, as it is known now and as each further node answers. */
   List<Estimate> estimates(Assumptions assumed) {
-    if (facts.gaps().stream()
+    if (facts.ownGaps().stream()
         .anyMatch(gap -> gap.node() == EVERY_NODE && gap.meets(first, first))) {
       return List.of(estimate(TRUE, 0, among));
     }

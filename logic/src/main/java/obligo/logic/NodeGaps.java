@@ -1,82 +1,108 @@
 package obligo.logic;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayList;
-import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
+
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.Collection;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every gap of a place's nodes, as stretches in each of which the same nodes have one. It leaves
- * nothing out. Many instances can share one, and each pays for the stretches in its window, however
- * many nodes they name.
+ * nothing out. Many instances can share one, and each pays only for the stretches that its formula
+ * walks, however many nodes they name.
  */
 public final class NodeGaps {
+  /** By their first epochs. None overlaps another, and two that touch name different nodes. */
+  private final NavigableMap<Long, Stretch> stretches = new TreeMap<>();
+
+  /** No stretch names another node. */
+  private final BitSet named = new BitSet();
+
   /** Takes gaps in any order. They may overlap. */
-  public static final class Builder {
-    /**
-     * By epoch, the nodes whose gaps begin there, and the complements of those whose have ended.
-     */
-    private final Long2ObjectMap<IntList> edges = new Long2ObjectOpenHashMap<>(2);
-
-    private int nodeLimit;
-
-    public void add(int node, long from, long to) {
-      if (from <= to) {
-        edges.computeIfAbsent(from, _ -> new IntArrayList()).add(node);
-        edges.computeIfAbsent(to + 1, _ -> new IntArrayList()).add(~node);
-        nodeLimit = Math.max(nodeLimit, node + 1);
-      }
+  public void add(int node, long from, long to) {
+    if (from > to) {
+      return;
     }
-
-    public NodeGaps build() {
-      long[] epochs = edges.keySet().toLongArray();
-      Arrays.sort(epochs);
-      List<Stretch> stretches = new ArrayList<>();
-      int[] open = new int[nodeLimit];
-      var nodes = new BitSet();
-      for (int at = 0; at + 1 < epochs.length; at++) {
-        var next = (BitSet) nodes.clone();
-        edges
-            .get(epochs[at])
-            .forEach(
-                (int edge) -> {
-                  int node = edge < 0 ? ~edge : edge;
-                  open[node] += edge < 0 ? -1 : 1;
-                  next.set(node, open[node] > 0);
-                });
-        if (!next.isEmpty()) {
-          long from = next.equals(nodes) ? stretches.removeLast().from() : epochs[at];
-          stretches.add(new Stretch(Facts.ANY_NODE, from, epochs[at + 1] - 1, next));
-        }
-        nodes = next;
+    named.set(node);
+    divideAt(from);
+    divideAt(to + 1);
+    for (long next = from; next <= to; ) {
+      Stretch stretch = stretches.get(next);
+      if (stretch == null) {
+        Long later = stretches.higherKey(next);
+        stretch = put(next, later == null ? to : Math.min(to, later - 1), new BitSet());
       }
-      return new NodeGaps(stretches);
+      nodesOf(stretch).set(node);
+      joinAt(next);
+      next = stretch.to() + 1;
+    }
+    joinAt(to + 1);
+  }
+
+  /** Forgets the stretches that end before an epoch. */
+  public void dropBefore(long epoch) {
+    while (!stretches.isEmpty() && stretches.firstEntry().getValue().to() < epoch) {
+      stretches.pollFirstEntry();
     }
   }
 
-  private static final Comparator<Stretch> BY_END = Comparator.comparingLong(Stretch::to);
-
-  /** They ascend, and none overlaps another. */
-  private final List<Stretch> stretches;
-
-  private NodeGaps(List<Stretch> stretches) {
-    this.stretches = stretches;
+  public boolean hasAnyIn(long from, long to) {
+    Map.Entry<Long, Stretch> last = stretches.floorEntry(to);
+    return from <= to && last != null && last.getValue().to() >= from;
   }
 
-  /** Gives what lies of them in some epochs. */
-  void forEachIn(long from, long to, Consumer<Stretch> taker) {
-    int at = Collections.binarySearch(stretches, new Stretch(Facts.ANY_NODE, from, from), BY_END);
-    for (at = at < 0 ? -at - 1 : at;
-        at < stretches.size() && stretches.get(at).from() <= to;
-        at++) {
-      taker.accept(stretches.get(at).within(from, to));
+  /** Those that reach into some epochs, whole and in ascending order. */
+  Collection<Stretch> in(long from, long to) {
+    if (!hasAnyIn(from, to)) {
+      return List.of();
     }
+    Stretch first = holding(from);
+    return stretches.subMap(first == null ? from : first.from(), true, to, true).values();
+  }
+
+  /** The nodes that have a gap in some epochs. */
+  BitSet nodesIn(long from, long to) {
+    var nodes = new BitSet();
+    for (var each = in(from, to).iterator(); each.hasNext() && !nodes.equals(named); ) {
+      nodes.or(nodesOf(each.next()));
+    }
+    return nodes;
+  }
+
+  private @Nullable Stretch holding(long epoch) {
+    Map.Entry<Long, Stretch> before = stretches.floorEntry(epoch);
+    return before == null || before.getValue().to() < epoch ? null : before.getValue();
+  }
+
+  /** Both parts get new sets, so a stretch that a reader still holds stays true. */
+  private void divideAt(long epoch) {
+    Stretch whole = holding(epoch);
+    if (whole != null && whole.from() < epoch) {
+      var _ = put(whole.from(), epoch - 1, (BitSet) nodesOf(whole).clone());
+      var _ = put(epoch, whole.to(), (BitSet) nodesOf(whole).clone());
+    }
+  }
+
+  private void joinAt(long epoch) {
+    Stretch before = holding(epoch - 1);
+    Stretch after = stretches.get(epoch);
+    if (before != null && after != null && nodesOf(before).equals(nodesOf(after))) {
+      stretches.remove(epoch);
+      var _ = put(before.from(), after.to(), nodesOf(before));
+    }
+  }
+
+  private Stretch put(long from, long to, BitSet nodes) {
+    var stretch = new Stretch(Facts.ANY_NODE, from, to, nodes);
+    stretches.put(from, stretch);
+    return stretch;
+  }
+
+  private static BitSet nodesOf(Stretch stretch) {
+    return requireNonNull(stretch.several());
   }
 }

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import obligo.language.Place;
 import obligo.language.Value;
 import obligo.model.Epochs;
@@ -132,9 +133,7 @@ public final class Reasons {
 
   private void describeAtom(
       Subject subject, boolean ofState, long first, long last, SlotFacts facts) {
-    facts.gaps().stream()
-        .filter(gap -> undecided && gap.from() <= last && gap.to() >= first)
-        .flatMapToInt(gap -> gap.nodes().limit(MOST_ITEMS + 1))
+    (undecided ? facts.nodesWithGaps(first, last) : IntStream.empty())
         .sorted()
         .distinct()
         .limit(MOST_ITEMS + 1)
@@ -153,7 +152,7 @@ public final class Reasons {
   }
 
   private static long firstAsked(SlotFacts facts) {
-    return facts.gaps().stream()
+    return facts.ownGaps().stream()
         .filter(gap -> gap.node() == Stretch.EVERY_NODE)
         .mapToLong(gap -> gap.to() + 1)
         .reduce(0, Math::max);

@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import obligo.language.Truth;
 import obligo.language.Value.FieldSummary;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +23,26 @@ final class SlotFacts {
 
   static final List<Stretch> ALL_EPOCHS = List.of(new Stretch(EVERY_NODE, -FOREVER, FOREVER));
 
+  /** What lies in some epochs of gaps that many instances share. */
+  private record SharedGaps(NodeGaps all, long from, long to) {
+    SharedGaps within(long first, long last) {
+      return new SharedGaps(all, Math.max(from, first), Math.min(to, last));
+    }
+
+    boolean hasAnyIn(long first, long last) {
+      return all.hasAnyIn(Math.max(from, first), Math.min(to, last));
+    }
+  }
+
   private final long earliest;
   private final List<Stretch> gaps = new ArrayList<>();
+  private final List<SharedGaps> shared = new ArrayList<>();
+
+  /** It is told how many of the shared gaps each reading has walked. */
+  private final IntConsumer whenWalked;
+
+  private int mostWalked;
+
   private LateNodes late = LateNodes.NONE;
   private Rows rows;
 
@@ -38,13 +58,18 @@ final class SlotFacts {
   private long heard;
   private long heardFromAll;
 
-  SlotFacts(long earliest) {
-    this(earliest, new Rows(), new ArrayList<>(), new ArrayList<>());
+  SlotFacts(long earliest, IntConsumer whenWalked) {
+    this(earliest, whenWalked, new Rows(), new ArrayList<>(), new ArrayList<>());
   }
 
   private SlotFacts(
-      long earliest, Rows rows, List<Occurrence> events, List<SlidingSummary> summaries) {
+      long earliest,
+      IntConsumer whenWalked,
+      Rows rows,
+      List<Occurrence> events,
+      List<SlidingSummary> summaries) {
     this.earliest = earliest;
+    this.whenWalked = whenWalked;
     this.rows = rows;
     this.events = events;
     this.summaries = summaries;
@@ -52,7 +77,7 @@ final class SlotFacts {
 
   /** What an atom sees that names a hidden field: nothing saved, and no epoch complete. */
   static SlotFacts blind(long earliest) {
-    SlotFacts facts = new SlotFacts(earliest);
+    SlotFacts facts = new SlotFacts(earliest, _ -> {});
     facts.heard(FOREVER, LateNodes.NONE);
     facts.gap(EVERY_NODE, earliest, FOREVER);
     return facts;
@@ -62,17 +87,20 @@ final class SlotFacts {
   SlotFacts narrowed(List<Stretch> epochs, @Nullable Function<Occurrence, Truth> filter) {
     SlotFacts view =
         filter != null || epochs.isEmpty()
-            ? new SlotFacts(earliest)
-            : new SlotFacts(earliest, rows, events, summaries);
+            ? new SlotFacts(earliest, this::noteWalked)
+            : new SlotFacts(earliest, this::noteWalked, rows, events, summaries);
     view.relevant = epochs;
     view.ofState = ofState;
     view.heard(heard, late);
-    for (int i = 0; i < epochs.size() && !gaps.isEmpty(); i++) {
+    for (int i = 0; i < epochs.size() && !(gaps.isEmpty() && shared.isEmpty()); i++) {
       Stretch kept = epochs.get(i);
-      for (Stretch gap : gaps) {
-        if (kept.node() == EVERY_NODE) {
-          view.gap(gap.within(kept.from(), kept.to()));
-        } else if (gap.holds(kept.node(), kept.from())) {
+      if (kept.node() == EVERY_NODE) {
+        gaps.forEach(gap -> view.gap(gap.within(kept.from(), kept.to())));
+        shared.forEach(each -> view.share(each.within(kept.from(), kept.to())));
+        continue;
+      }
+      for (Stretch gap : gapsAround(kept.from(), kept.from())) {
+        if (gap.holds(kept.node(), kept.from())) {
           view.gap(kept.within(gap.from(), gap.to()));
         }
       }
@@ -97,6 +125,8 @@ final class SlotFacts {
     ofState = false;
     totalledThrough = -FOREVER;
     gaps.clear();
+    shared.clear();
+    mostWalked = 0;
     gap(EVERY_NODE, earliest, -1);
     heard(-1, LateNodes.NONE);
   }
@@ -172,13 +202,58 @@ final class SlotFacts {
     }
   }
 
-  List<Stretch> gaps() {
+  void gaps(NodeGaps all, long from, long to) {
+    share(new SharedGaps(all, Math.max(from, earliest), to));
+  }
+
+  private void share(SharedGaps some) {
+    if (some.hasAnyIn(some.from, some.to)) {
+      shared.add(some);
+    }
+  }
+
+  /** Every gap that reaches into some epochs, and perhaps others. The caller may sort them. */
+  List<Stretch> gapsAround(long from, long to) {
+    if (shared.isEmpty()) {
+      return gaps;
+    }
+    List<Stretch> found = new ArrayList<>(gaps);
+    for (SharedGaps each : shared) {
+      for (Stretch gap : each.all.in(Math.max(from, each.from), Math.min(to, each.to))) {
+        found.add(gap.within(each.from, each.to));
+      }
+    }
+    noteWalked(found.size() - gaps.size());
+    return found;
+  }
+
+  private void noteWalked(int walked) {
+    mostWalked = Math.max(mostWalked, walked);
+    whenWalked.accept(walked);
+  }
+
+  /** Among them are all gaps of {@link Stretch#EVERY_NODE}, which are never shared. */
+  List<Stretch> ownGaps() {
     return gaps;
+  }
+
+  /** Those that have a gap in some epochs. One may come several times. */
+  IntStream nodesWithGaps(long from, long to) {
+    return IntStream.concat(
+        gaps.stream().filter(gap -> gap.meets(from, to)).flatMapToInt(Stretch::nodes),
+        shared.stream()
+            .map(each -> each.within(from, to))
+            .flatMapToInt(each -> each.all.nodesIn(each.from, each.to).stream()));
   }
 
   boolean hasGap(long from, long to) {
     for (int i = 0; i < gaps.size(); i++) {
       if (gaps.get(i).meets(from, to)) {
+        return true;
+      }
+    }
+    for (int i = 0; i < shared.size(); i++) {
+      if (shared.get(i).hasAnyIn(from, to)) {
         return true;
       }
     }
@@ -261,11 +336,14 @@ final class SlotFacts {
   }
 
   int size() {
-    return rows.count() + gaps.size();
+    return rows.count() + gaps.size() + Math.max(shared.size(), mostWalked);
   }
 
   void dropBefore(long epoch) {
     gaps.removeIf(gap -> gap.to() < epoch);
+    shared.replaceAll(each -> each.within(epoch, FOREVER));
+    shared.removeIf(each -> !each.hasAnyIn(epoch, FOREVER));
+    mostWalked = 0;
     Rows old = rows;
     int dropped = old.firstFrom(epoch);
     // To copy very many for the sake of a few would cost a whole window in each epoch.

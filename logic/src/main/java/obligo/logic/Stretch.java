@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  * Consecutive epochs, both ends included, of one node, of {@link #EVERY_NODE} of a place, or of
  * several.
  *
- * @param several nobody changes it. The node is then {@link Facts#ANY_NODE}, so a reader that does
- *     not look here takes the stretch to be of more nodes, and never of fewer
+ * @param several only its {@link NodeGaps} changes it. The node is then {@link Facts#ANY_NODE}, so
+ *     a reader that does not look here takes the stretch to be of more nodes, and never of fewer
  */
 record Stretch(int node, long from, long to, @Nullable BitSet several) {
   static final int EVERY_NODE = -2;

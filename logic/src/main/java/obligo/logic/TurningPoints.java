@@ -34,7 +34,11 @@ final class TurningPoints {
         add(rows.epoch(row), offsets);
       }
     }
-    facts.gaps().forEach(gap -> add(gap, offsets));
+    if (offsets.length > 0) {
+      facts
+          .gapsAround(first + offsets[0] - 1, last + offsets[offsets.length - 1] + 1)
+          .forEach(gap -> add(gap, offsets));
+    }
     facts.relevant().forEach(stretch -> add(stretch, offsets));
     add(facts.heard(), offsets);
     facts.late().forEach(late -> add(late.through(), offsets));

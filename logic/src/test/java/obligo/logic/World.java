@@ -113,7 +113,7 @@ record World(int unseenPast, int[][][] amounts, boolean[][] gaps, long[] heard) 
     facts.reset(SLOTS);
     for (int slot = 0; slot < SLOTS; slot++) {
       tellEpochs(facts, slot);
-      var all = new NodeGaps.Builder();
+      var all = new NodeGaps();
       for (int node : nodesOf(slot)) {
         for (long epoch = 0; epoch <= Math.min(EPOCHS, heard[node]); epoch++) {
           if (slot == STATE_SLOT) {
@@ -126,7 +126,7 @@ record World(int unseenPast, int[][][] amounts, boolean[][] gaps, long[] heard) 
           }
         }
       }
-      facts.gaps(slot, all.build(), 0, Epochs.FOREVER);
+      facts.gaps(slot, all, 0, Epochs.FOREVER);
     }
     return facts;
   }

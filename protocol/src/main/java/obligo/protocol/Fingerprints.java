@@ -1,6 +1,7 @@
 package obligo.protocol;
 
 import java.util.function.LongSupplier;
+import obligo.model.Epochs;
 
 /** What all the sessions of one monitor share in order to send and take keys short. */
 public final class Fingerprints {
@@ -18,7 +19,7 @@ public final class Fingerprints {
   private final int setting;
   final KnownKeys known;
   private Crowd crowd = Crowd.UNKNOWN;
-  private long newestEpoch;
+  private long newestEpoch = -1;
 
   public Fingerprints(int setting) {
     this(setting, () -> Long.MAX_VALUE);
@@ -51,13 +52,17 @@ public final class Fingerprints {
     return setting == ADAPTIVE ? FEW_KEYS : setting == WHOLE_KEYS ? Integer.MAX_VALUE : 0;
   }
 
-  /** Notes that some peer has answered through an epoch. */
-  void noteEpoch(long epoch) {
+  /**
+   * Notes that some peer has answered through an epoch, or that this node has ended it. Answers
+   * alone would not do: after a quiet time, a long look-back would pass for a recent window.
+   */
+  public void noteEpoch(long epoch) {
     newestEpoch = Math.max(newestEpoch, epoch);
   }
 
+  /** None is recent until it knows the time. */
   long firstRecentEpoch() {
-    return newestEpoch - RECENT_EPOCHS;
+    return newestEpoch < 0 ? Epochs.FOREVER : newestEpoch - RECENT_EPOCHS;
   }
 
   Crowd crowd() {

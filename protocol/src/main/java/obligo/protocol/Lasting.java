@@ -147,7 +147,7 @@ public sealed interface Lasting extends Frame {
    */
   record Keep(Obligations obligations, List<Tag> tags, boolean isRepeated) implements ToSettler {}
 
-  /** Ends obligations that have no last epoch, since the log has their instances' verdicts. */
+  /** Ends obligations before their last epochs, since the log has their instances' verdicts. */
   record Release(Obligations obligations, List<Tag> tags) implements ToSettler {}
 
   /** The next batch, and all later ones, will be included without this member, which is away. */

@@ -17,6 +17,11 @@ public interface StateStore {
   /** False only if no key of a table {@linkplain Table#isByDigest by digest} begins so. */
   boolean mayHave(long digest);
 
+  /** A running count of the time that reads have waited for a disk. */
+  default long nanosWaited() {
+    return 0;
+  }
+
   /**
    * Saves all of the changes or none, and later runs {@code whenSaved} on the monitor's thread.
    * Until then a read may see them or not, and a crash may lose them. It is an error to commit

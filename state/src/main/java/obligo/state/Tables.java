@@ -18,6 +18,9 @@ public final class Tables {
   /** Work that can wait does so while more than this is not saved. */
   private static final long MOST_UNSAVED_BYTES = 32 << 20;
 
+  /** About so long it takes to read a row that is in memory, and to work on it. */
+  private static final long NANOS_A_ROW = 25_000;
+
   private record Place(Table table, ByteBuffer key) {}
 
   private final StateStore store;
@@ -32,6 +35,7 @@ public final class Tables {
 
   private long lazyRewrites;
   private long deletedRowsScanned;
+  private long nanosTaken;
 
   public Tables(StateStore store) {
     this.store = store;
@@ -126,6 +130,16 @@ public final class Tables {
   /** A running count of the rows that scans have passed over, whose deletion was not yet saved. */
   public long deletedRowsScanned() {
     return deletedRowsScanned;
+  }
+
+  /**
+   * How many rows could have been worked on while reads have waited for the disk, since the last
+   * call. Whoever reads row after row counts that as work, so that a slow disk makes no step long.
+   */
+  public int takeRowsWaited() {
+    long rows = (store.nanosWaited() - nanosTaken) / NANOS_A_ROW;
+    nanosTaken += rows * NANOS_A_ROW;
+    return (int) Math.min(rows, Short.MAX_VALUE);
   }
 
   /** Lays at most so many changes over the rows, and returns the key up to which none is left. */

@@ -393,7 +393,16 @@ final class JobLookups {
   /** The batch that a slot reads, unless it has all that it needs. */
   @Nullable JobBatch awaited(int row, int slot) {
     JobBatch batch = batchOf(row, slot);
-    return batch == null || batch.asked.isComplete(obligationOf(row, slot)) ? null : batch;
+    if (batch == null || batch.asked.isComplete(obligationOf(row, slot))) {
+      return null;
+    }
+    // Its obligation may be shared with a rule that reads on after its own has ended.
+    return batch.asked.answeredThrough(obligationOf(row, slot)) >= lastChanceOf(row) ? null : batch;
+  }
+
+  private long lastChanceOf(int row) {
+    int version = owner.plans().rulebook().inForceAt(rows.epoch[row]).number();
+    return owner.plans().lastChance(version, rows.rule[row].number());
   }
 
   /** The first epoch that a horizon has to go through. */

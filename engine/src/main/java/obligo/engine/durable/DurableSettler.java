@@ -490,7 +490,7 @@ final class DurableSettler {
 
   /**
    * A row is told every value from when its feed includes it, even before its window begins. A gap
-   * or a restating sets all keys at once.
+   * sets all keys at once, and so does the restatement that follows it.
    */
   private void follow(
       Query.States state, Batch epochs, Map<Integer, Feed> together, Visits visits) {

@@ -277,13 +277,13 @@ public class AskedBatch implements Peers.Listener {
     int walked = 0;
     NodeGaps own = gapsByPlace.get(obligations.nodesOf(row));
     if (own == null) {
-      var all = new NodeGaps.Builder();
+      own = new NodeGaps();
       for (Gap gap : gaps) {
         if (isAbout(row, gap.node())) {
-          all.add(gap.node(), gap.from(), gap.to());
+          own.add(gap.node(), gap.from(), gap.to());
         }
       }
-      own = all.build();
+
       gapsByPlace.put(obligations.nodesOf(row), own);
       walked = gaps.size();
     }

@@ -27,14 +27,12 @@ public final class StateChanges {
     return history.next();
   }
 
-  /** Gives the keys that are set in these epochs, or none and false if all of them may be. */
+  /** Gives the keys that change in these epochs, or none and false if all of them may. */
   public boolean keysSetIn(long from, long to, Keys keys) {
     List<StateHistory.Change> changes = new ArrayList<>();
     for (long start = from; start <= to; start = history.endOfPart(start)) {
       long last = Math.min(to, history.endOfPart(start) - 1);
-      changes.addAll(
-          history.changesInPart(
-              start, last, /* isNew= */ false, _ -> true, /* namesBusyKeys= */ false));
+      changes.addAll(Differences.in(history, start, last, _ -> true));
     }
     if (changes.stream().anyMatch(change -> change.value() >= Feed.RESET)) {
       return false;

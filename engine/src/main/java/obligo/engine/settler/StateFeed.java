@@ -36,7 +36,11 @@ final class StateFeed extends OpenBatch {
   @Override
   void findStates(long epoch) {
     boolean mayName = feed.namesBusyKeys() && named.size() <= MOST_NAMED / feed.partitions();
-    for (var change : history.changesInPart(through() + 1, epoch, !hasBegun, feed::has, mayName)) {
+    boolean isOfAKeeper = feed.filter() != Feed.NO_FILTER;
+    for (var change :
+        hasBegun && isOfAKeeper
+            ? Differences.in(history, through() + 1, epoch, feed::has)
+            : history.changesInPart(through() + 1, epoch, !hasBegun, feed::has, mayName)) {
       var key = new StateKey(change.keyHigh(), change.keyLow());
       if (!named.contains(key)) {
         matches().addFed(key.high(), key.low(), node, change.epoch(), change.value(), Values.NONE);

@@ -99,6 +99,11 @@ final class StateHistory {
     return log;
   }
 
+  /** Nobody else changes them. */
+  Timeline resets() {
+    return resets;
+  }
+
   /**
    * Takes what it lacks of these epochs, unless it lacks earlier ones too.
    *
@@ -300,7 +305,7 @@ final class StateHistory {
         && outlasts(log.earlier(row), resets.lastThrough(log.epoch(row)));
   }
 
-  private boolean outlasts(int row, int reset) {
+  boolean outlasts(int row, int reset) {
     return row != StateLog.NONE && log.epoch(row) >= resets.epoch(reset);
   }
 

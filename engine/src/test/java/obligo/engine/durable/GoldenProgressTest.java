@@ -18,7 +18,11 @@ import obligo.protocol.InstanceId;
 import obligo.protocol.Lasting.Cursor;
 import obligo.protocol.Lasting.Share;
 import obligo.state.Changes;
+import obligo.state.Keys;
+import obligo.state.MemoryStateStore;
+import obligo.state.Row;
 import obligo.state.Table;
+import obligo.state.Tables;
 import org.junit.jupiter.api.Test;
 
 /** The rows that depend on timing. {@code DurablePathTest} pins the others. */
@@ -27,12 +31,13 @@ class GoldenProgressTest {
 
   @Test
   void cursorsAreWrittenAndReadAsTheyWere() {
-    var heard = new Heard(new int[] {0}, new InstanceId(3, 1, 2));
+    var tables = new Tables(new MemoryStateStore().open(Runnable::run));
+    var heard = new Heard(tables, 0, new int[] {0}, new InstanceId(3, 1, 2));
     var cursor = new Cursor(77, new InstanceId(900, 300, 1), Frontier.of(1000));
     heard.moveTo(cursor);
     var _ = heard.add(new Gap(0, 5, 9));
     var account = new Account(2, 70, 77, Frontier.of(990));
-    var filed = new FiledIndex(0);
+    var filed = new FiledIndex(tables, 0);
     filed.next = 400;
     var _ = filed.unknown.add(0, 17);
     var out = new ByteWriter();
@@ -43,10 +48,31 @@ class GoldenProgressTest {
     GOLDEN.pin("cursors", out.toByteArray());
 
     var in = new ByteReader(out.toByteArray());
-    assertThat(Heard.read(new ByteReader(ofHeard), new int[] {0}).cursor()).isEqualTo(cursor);
+    assertThat(Heard.read(tables, 0, new int[] {0}, new ByteReader(ofHeard)).cursor())
+        .isEqualTo(cursor);
     in.skip(ofHeard.length);
     assertThat(Account.read(in)).isEqualTo(account);
-    assertThat(FiledIndex.read(in, 0).unknown.in(0, 400)).isEqualTo(Map.of(0L, 17L));
+    assertThat(FiledIndex.read(tables, in, 0).unknown.in(0, 400)).isEqualTo(Map.of(0L, 17L));
+    tables.cut();
+    tables.commit();
+    var rows = new ByteWriter();
+    for (Row row : tables.scan(Table.PROGRESS, Keys.first(), Keys.end(), 10)) {
+      rows.writeBytes(row.key());
+      rows.writeBytes(row.value());
+    }
+    GOLDEN.pin("gaps", rows.toByteArray());
+  }
+
+  @Test
+  void anIndexKeepsTheGapsThatVersion9HadInItsRow() {
+    var tables = new Tables(new MemoryStateStore().open(Runnable::run));
+    byte[] sample = Golden.of("state-store.9").sample("cursors", () -> new byte[0]);
+    int bytesOfTheIndex = 5;
+    var in = new ByteReader(sample);
+    in.skip(sample.length - bytesOfTheIndex);
+
+    assertThat(FiledIndex.read(tables, in, 0).next).isEqualTo(400);
+    assertThat(new FiledIndex(tables, 0).unknown.in(0, 400)).isEqualTo(Map.of(0L, 17L));
   }
 
   @Test

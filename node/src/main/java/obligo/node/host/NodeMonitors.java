@@ -54,7 +54,8 @@ final class NodeMonitors {
     boolean isReplicated = replica.group().seats().size() > 1;
     FileScratch scratch = replica.openScratch();
     inbox.whenClosed(scratch::close);
-    var durability = Durability.usual(stores.apply(inbox), scratch, isReplicated);
+    StateStore opened = stores.apply(inbox);
+    var durability = Durability.usual(new TimedStore(opened), scratch, isReplicated);
     var made =
         new NodeMonitor(
             replica.context(term, replica.cluster.rulebook()),
@@ -63,7 +64,7 @@ final class NodeMonitors {
             wire,
             WorkerThreads.OF_THE_PROCESS);
     standing = Optional.empty();
-    store = Optional.of(durability.store());
+    store = Optional.of(opened);
     pressure = made.pressureIn(replica.heap);
     made.reportPressure(replica.heap, now -> pressure = now);
     made.reportTo(now -> standing = Optional.of(now));

@@ -53,9 +53,14 @@ class CrossedTest {
   }
 
   @Test
-  @KnownBug(value = "overdue undecided", fails = "UNDECIDED_IS_NOT_OVERDUE")
-  void instancesOfARuleThatHasEndedAreUndecidedSoon() {
+  void instancesOfARuleThatHasEndedAreUndecidedSoonThoughTheyShareAnObligation() {
     assertThat(run(76_231_125).violations()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "overdue undecided", fails = "UNDECIDED_IS_NOT_OVERDUE")
+  void andThoughNoneOfTheirAtomsIsReadWithoutEnd() {
+    assertThat(run(76_117_375).violations()).isEmpty();
   }
 
   @Test

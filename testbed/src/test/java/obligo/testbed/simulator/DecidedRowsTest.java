@@ -8,8 +8,12 @@ import static obligo.testbed.simulator.StoringCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
-import obligo.golden.KnownBug;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import obligo.backtest.Budget;
 import obligo.model.Verdict;
+import obligo.protocol.Lasting.Share;
+import obligo.state.MemoryStateStore;
 import obligo.state.Table;
 import org.junit.jupiter.api.Test;
 
@@ -17,22 +21,53 @@ import org.junit.jupiter.api.Test;
 class DecidedRowsTest {
   private static final int INSTANCES = 1_000;
 
+  /** So many of a key may stay, since a release costs bytes. */
+  private static final int FEW = 8;
+
   @Test
   void allRowsGoThatOneEventHasSatisfiedThoughTheHeapHoldsFewOfTheirKeys() {
     assertThat(rowsLeftBy("eventually[0,1h] capture(id == h.id) at b", 1)).isZero();
   }
 
   @Test
-  @KnownBug(value = "H311-rest", fails = "rows of decided instances")
-  void soDoThoseOfACountThatHasBeenReached() {
+  void soDoAllButAFewOfACountThatHasBeenReached() {
     assertThat(rowsLeftBy("count[0,1h](capture(id == h.id) at b) >= 2", 2))
-        .as("rows of decided instances")
-        .isZero();
+        .isLessThanOrEqualTo(FEW);
+  }
+
+  @Test
+  void andOfAState() {
+    assertThat(rowsLeftBy("always[0,1h] not taken(id == h.id) at b", 1)).isLessThanOrEqualTo(FEW);
+  }
+
+  @Test
+  void andAtTheKeepersOfALargeGroup() {
+    int[] all = IntStream.rangeClosed(0, 10).toArray();
+    var cluster =
+        new SmallCluster(
+            IntStream.of(all).mapToObj(node -> "n" + node).toList(),
+            "rule r on r: req at n0 expect eventually[0,1d] ack(k == r.k) at others",
+            Budget.DEFAULT);
+    LongSupplier rows =
+        () -> IntStream.of(all).mapToLong(node -> rowsIn(cluster.virtual.stores().of(node))).sum();
+    cluster.seal(0, SmallCluster.events(SmallCluster.REQ, INSTANCES, _ -> 1L << 32));
+    cluster.idle(400, all);
+    assertThat(rows.getAsLong()).isEqualTo(Share.COPIES * INSTANCES);
+    cluster.seal(1, SmallCluster.events(SmallCluster.ACK, 1, _ -> 1L << 32));
+    cluster.idle(200, all);
+
+    assertThat(cluster.verdicts()).isEqualTo(INSTANCES);
+    assertThat(rows.getAsLong()).isLessThanOrEqualTo(Share.COPIES * FEW);
+  }
+
+  private static long rowsIn(MemoryStateStore store) {
+    return store.rows(Table.OBLIGATIONS) + store.rows(Table.STATE_OBLIGATIONS);
   }
 
   private static long rowsLeftBy(String formula, int captures) {
     var run =
-        new StoringCluster("rule hold on h: auth at a expect " + formula) {
+        new StoringCluster(
+            "state taken(id) from capture to leg\nrule hold on h: auth at a expect " + formula) {
           @Override
           public int weightOfAPiece() {
             return 8;
@@ -40,12 +75,14 @@ class DecidedRowsTest {
         };
     run.seal(A, Collections.nCopies(INSTANCES, events(AUTH, 1, 2).getFirst()));
     run.idle(200);
-    assertThat(run.cluster.stores().of(B).rows(Table.OBLIGATIONS)).isEqualTo(INSTANCES);
+    assertThat(rowsIn(run.cluster.stores().of(B))).isEqualTo(INSTANCES);
 
     run.seal(B, Collections.nCopies(captures, events(CAPTURE, 1, 2).getFirst()));
     run.idle(200);
 
-    assertThat(run.verdicts).hasSize(INSTANCES).containsOnly(Verdict.MET);
-    return run.cluster.stores().of(B).rows(Table.OBLIGATIONS);
+    assertThat(run.verdicts)
+        .hasSize(INSTANCES)
+        .containsOnly(formula.startsWith("always") ? Verdict.BROKEN : Verdict.MET);
+    return rowsIn(run.cluster.stores().of(B));
   }
 }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import obligo.backtest.Budget;
 import obligo.golden.KnownBug;
@@ -69,22 +70,23 @@ class StoreLimitsTest {
   }
 
   @Test
-  @KnownBug(value = "no bound", fails = "verdicts of the cheap rule")
   void norDoesAStoreWhoseReadsTakeAMillisecond() {
     var run =
         new StoringCluster(
             CHEAP + "rule hold on h: auth at a expect always[0,1h] not capture(id == h.id) at b") {
           private long readUntilMs;
+          private long waitedMs;
 
           @Override
           public StateStore storeOf(
               int node, MemoryStateStore inTheHeap, Consumer<Runnable> later) {
             StateStore store = inTheHeap.open(later);
-            return node == A ? new Watched(store, this::waitForTheDisk) : store;
+            return node == A ? new Watched(store, this::waitForTheDisk, () -> waitedMs) : store;
           }
 
           private void waitForTheDisk() {
             if (epoch > 100) {
+              waitedMs++;
               readUntilMs = Math.max(readUntilMs, time.nowMs()) + 1;
               cluster.leader(A).orElseThrow().pause(readUntilMs - time.nowMs());
             }
@@ -97,7 +99,13 @@ class StoreLimitsTest {
     assertThatTheCheapRuleIsOnTime(run, 0);
   }
 
-  private record Watched(StateStore store, Runnable beforeRead) implements StateStore {
+  private record Watched(StateStore store, Runnable beforeRead, LongSupplier waitedMs)
+      implements StateStore {
+    @Override
+    public long nanosWaited() {
+      return 1_000_000 * waitedMs.getAsLong();
+    }
+
     @Override
     public byte @Nullable [] get(Table table, byte[] key) {
       beforeRead.run();

@@ -29,11 +29,9 @@ import obligo.model.Verdict;
 import obligo.state.Changes;
 import obligo.state.Keys;
 import obligo.state.MemoryStateStore;
-import obligo.state.Row;
 import obligo.state.StateStore;
 import obligo.state.Table;
 import obligo.transport.Address;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -310,29 +308,6 @@ class StoredAnswersTest {
     run.idle(50);
 
     assertThat(run.verdicts).hasSize(5).containsOnly(Verdict.MET);
-  }
-
-  private record CountingStore(StateStore store, LongConsumer takerOfBytes) implements StateStore {
-    @Override
-    public byte @Nullable [] get(Table table, byte[] key) {
-      return store.get(table, key);
-    }
-
-    @Override
-    public List<Row> scan(Table table, byte[] from, byte[] end, int limit) {
-      return store.scan(table, from, end, limit);
-    }
-
-    @Override
-    public boolean mayHave(long digest) {
-      return store.mayHave(digest);
-    }
-
-    @Override
-    public void commit(Changes changes, Runnable whenSaved) {
-      takerOfBytes.accept(changes.toBytes().length);
-      store.commit(changes, whenSaved);
-    }
   }
 
   @ParameterizedTest

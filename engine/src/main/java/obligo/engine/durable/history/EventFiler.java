@@ -81,7 +81,8 @@ public final class EventFiler {
     names = new Names<>(context.tables(), Progress.INDEX, Filing::write, Filing::read);
     Progress.FILED.forEach(
         context.tables(),
-        (in, number) -> filed.put(names.get(number), FiledIndex.read(in, number)));
+        (in, number) ->
+            filed.put(names.get(number), FiledIndex.read(context.tables(), in, number)));
   }
 
   void addPlan(Plan plan, int version) {
@@ -169,7 +170,8 @@ public final class EventFiler {
   }
 
   private FiledIndex stateOf(Wanted index) {
-    return filed.computeIfAbsent(index.filing(), name -> new FiledIndex(names.numberOf(name)));
+    return filed.computeIfAbsent(
+        index.filing(), name -> new FiledIndex(context.tables(), names.numberOf(name)));
   }
 
   /** For indexes that are equally far. */

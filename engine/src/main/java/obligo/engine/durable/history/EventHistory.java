@@ -149,9 +149,6 @@ public final class EventHistory implements Answerer {
     /** The rows that have been sent the one match that they need. */
     private final BitSet satisfied = new BitSet();
 
-    /** By question, the first epoch that a row of it has searched. */
-    private final Map<Integer, Long> searchedFrom = new HashMap<>();
-
     /** Each is in the heap once, however many rows find it. */
     private final Map<Values, Values> largeReports = new HashMap<>();
 
@@ -194,7 +191,7 @@ public final class EventHistory implements Answerer {
         if (from <= to) {
           Query.Events query = requireNonNull(queryOf(batch, batch.question(row)));
           isSilenceDue |= !batch.isDueAtEnd(row) || batch.to(row) <= endOfStretch;
-          searchedFrom.merge(batch.question(row), from, Math::min);
+
           int cost =
               satisfied.get(row) || totals != null
                   ? 0
@@ -279,7 +276,7 @@ public final class EventHistory implements Answerer {
     private void beginStretch(long epochs) {
       endOfStretch = Math.min(through, beforeStretch() + epochs);
       matches = new Matches();
-      searchedFrom.clear();
+
       largeReports.clear();
       row = 0;
       isSilenceDue = false;
@@ -310,20 +307,47 @@ public final class EventHistory implements Answerer {
       return !batch.needsAny(row) && !mustShorten();
     }
 
-    /** Read last, so they cover whatever the sweep has deleted meanwhile. */
+    /**
+     * Read last, so they cover whatever the sweep has deleted meanwhile. A row that reads its
+     * window only as a whole is told the first gap there, since no further one could change its
+     * value. If it tests the order against its trigger, the epochs before, of and after that count
+     * as three windows.
+     */
     private List<Gap> gaps() {
       var all = new GapRanges();
-      searchedFrom.forEach(
-          (question, from) ->
-              filedOf(question)
-                  .unknown
-                  .in(from, endOfStretch)
-                  .forEach(
-                      (first, last) ->
-                          all.add(Math.max(first, from), Math.min(last, endOfStretch))));
+      Map<Integer, Long> wantedFrom = new HashMap<>();
+      for (int at = 0; at < batch.size(); at++) {
+        long from = Math.max(batch.from(at), answeredThrough + 1);
+        long to = Math.min(batch.to(at), endOfStretch);
+        if (from <= to && (totals != null || batch.needsAny(at))) {
+          Values arguments = batch.arguments(at);
+          long ofTrigger =
+              requireNonNull(queryOf(batch, batch.question(at)))
+                  .filter()
+                  .alikeBefore(arguments, arguments);
+          addGaps(batch.question(at), from, Math.min(to, ofTrigger - 1), 1, all);
+          addGaps(batch.question(at), Math.max(from, ofTrigger), Math.min(to, ofTrigger), 1, all);
+          addGaps(batch.question(at), Math.max(from, ofTrigger + 1), to, 1, all);
+        } else if (from <= to) {
+          wantedFrom.merge(batch.question(at), from, Math::min);
+        }
+      }
+      wantedFrom.forEach(
+          (question, from) -> addGaps(question, from, endOfStretch, Integer.MAX_VALUE, all));
       List<Gap> gaps = new ArrayList<>();
       all.in(0, through).forEach((first, last) -> gaps.add(new Gap(context.node(), first, last)));
       return gaps;
+    }
+
+    private void addGaps(int question, long from, long to, int most, GapRanges all) {
+      if (from > to) {
+        return;
+      }
+      var each = filedOf(question).unknown.in(from, to).entrySet().iterator();
+      for (int left = most; left > 0 && each.hasNext(); left--) {
+        Map.Entry<Long, Long> gap = each.next();
+        var _ = all.add(Math.max(gap.getKey(), from), Math.min(gap.getValue(), to));
+      }
     }
 
     private FiledIndex filedOf(int question) {

@@ -90,7 +90,7 @@ final class EventTable {
     int work = 1;
     for (int limit = rows.needsAny(row) ? 1 : ROWS_A_READ; ; limit = ROWS_A_READ) {
       List<Row> found = tables.scan(Table.EVENTS, next, end, limit);
-      work += found.size();
+      work += found.size() + tables.takeRowsWaited();
       for (Row each : found) {
         ByteReader key = afterDigest(each);
         var _ = Keys.readNumber(key);

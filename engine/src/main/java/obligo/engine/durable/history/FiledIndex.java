@@ -1,8 +1,11 @@
 package obligo.engine.durable.history;
 
 import obligo.engine.durable.rows.GapRanges;
+import obligo.engine.durable.rows.Progress;
+import obligo.engine.durable.rows.StoredGaps;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.state.Tables;
 
 /** How much of the journal the {@link EventTable} has under one index. */
 public final class FiledIndex {
@@ -13,28 +16,27 @@ public final class FiledIndex {
   public long next;
 
   /** The journal's gaps before that, and the epochs whose rows may have been deleted. */
-  public final GapRanges unknown;
+  public final StoredGaps unknown;
 
   private long written;
 
-  public FiledIndex(int number) {
-    this(number, 0, new GapRanges());
-  }
-
-  private FiledIndex(int number, long next, GapRanges unknown) {
+  public FiledIndex(Tables tables, int number) {
     this.number = number;
-    this.next = next;
-    this.unknown = unknown;
-    written = next;
+    unknown = new StoredGaps(tables, Progress.UNFILED.beginKey(number).toByteArray());
+    Progress.UNFILED.forEachUnder(tables, number, unknown::load);
   }
 
-  public static FiledIndex read(ByteReader in, int number) {
-    return new FiledIndex(number, in.readVarint(), GapRanges.read(in));
+  public static FiledIndex read(Tables tables, ByteReader in, int number) {
+    var index = new FiledIndex(tables, number);
+    index.next = in.readVarint();
+    index.written = index.next;
+    GapRanges.readList(in).forEach(index.unknown::add);
+    return index;
   }
 
   public void write(ByteWriter out) {
     out.writeVarint(next);
-    unknown.write(out);
+    out.writeVarint(0); // Its list of gaps is empty, since those have their own rows.
     written = next;
   }
 

@@ -213,6 +213,7 @@ public final class AskedSource {
     if (firstUnasked != null) {
       send(new Lasting.Rest());
       Progress.HEARD.delete(context.tables(), number());
+      var _ = heard.forgetGapsBefore(Long.MAX_VALUE, Integer.MAX_VALUE);
     }
     return firstUnasked != null;
   }

@@ -22,6 +22,7 @@ import obligo.planner.Need;
 import obligo.planner.Query;
 import obligo.planner.Values;
 import obligo.protocol.Frontier;
+import obligo.protocol.Gap;
 import obligo.protocol.InstanceId;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Lasting;
@@ -36,12 +37,18 @@ public final class AskedSources {
   private static final int STEPS_A_BATCH = 4;
 
   private static final int WEIGHT_A_BATCH = 1 << 15;
+  private static final int GAPS_FORGOTTEN_A_CUT = 1 << 12;
 
   private final DurableContext context;
   private final InstanceTable instances;
   private final StepOrder order;
   private final KeyDigest digest;
   private final Divisions divisions;
+  private final RowSummary summary;
+  private final BusyKeys busyKeys = new BusyKeys();
+
+  /** No stored instance was of an earlier epoch when that was last looked up, or has been since. */
+  private long oldestEpoch;
 
   /** A step may add a source while they are being gone through. */
   private final NavigableMap<Integer, AskedSource> byNumber = new ConcurrentSkipListMap<>();
@@ -65,10 +72,12 @@ public final class AskedSources {
         context.tables(),
         (in, number) -> {
           Source source = sourceOf(number);
-          Heard heard = Heard.read(in, source.nodes());
+          Heard heard = Heard.read(context.tables(), number, source.nodes(), in);
           heard.beginBy(order.end());
           byNumber.put(number, new AskedSource(context, source, heard, instances, this::activate));
         });
+    // The epoch after that of the end may have been copied in part.
+    summary = new RowSummary(context.tables(), byNumber.isEmpty() ? 0 : order.end().epoch() + 2);
   }
 
   public Collection<AskedSource> all() {
@@ -133,7 +142,11 @@ public final class AskedSources {
 
       asked =
           new AskedSource(
-              context, source, new Heard(source.nodes(), first), instances, this::activate);
+              context,
+              source,
+              new Heard(context.tables(), number, source.nodes(), first),
+              instances,
+              this::activate);
       byNumber.put(number, asked);
     }
     return asked;
@@ -208,6 +221,8 @@ public final class AskedSources {
    * cursor has passed its place, since it would count as answered without being asked.
    */
   void introduce(StoredInstance instance) {
+    summary.add(instance);
+    oldestEpoch = Math.min(oldestEpoch, instance.instance().epoch());
     for (Lookup lookup : instance.lookups()) {
       var _ = instances.storedNumberOf(lookup);
       for (AskedSource asked : of(instance, lookup)) {
@@ -253,15 +268,28 @@ public final class AskedSources {
   }
 
   /**
-   * Notes that a row goes. Obligations with a last epoch end by themselves, and the others must be
-   * told.
+   * Notes that a row goes. Obligations with a last epoch end by themselves, and so are released
+   * only if their key is busy.
    */
   void ended(StoredInstance instance) {
     for (Lookup lookup : instance.lookups()) {
-      if (lookup.last() == Epochs.FOREVER) {
-        of(instance, lookup).forEach(asked -> asked.releases().add(instance));
+      List<AskedSource> place = mayBeReleased(lookup) ? of(instance, lookup) : List.of();
+      if (lookup.last() == Epochs.FOREVER
+          || (isLeftBehind(instance, lookup, place)
+              && busyKeys.isOneTooMany(instance.keyOf(lookup, digest).high()))) {
+        place.forEach(asked -> asked.releases().add(instance));
       }
     }
+  }
+
+  private static boolean mayBeReleased(Lookup lookup) {
+    return lookup.last() > 0;
+  }
+
+  /** A single node deletes an obligation itself, once that has had the one match that it needs. */
+  private static boolean isLeftBehind(StoredInstance row, Lookup lookup, List<AskedSource> place) {
+    return (place.size() > 1 || !row.isSatisfied(lookup, Epochs.FOREVER))
+        && place.stream().anyMatch(it -> it.heard().cursor().through().most() < row.to(lookup));
   }
 
   /** Tells sources of some more of those, and returns the work done. */
@@ -282,7 +310,7 @@ public final class AskedSources {
     weight = new Weight();
     for (StoredInstance instance : decided) {
       for (Lookup lookup : instance.lookups()) {
-        if (lookup.last() == Epochs.FOREVER && of(instance, lookup).contains(asked)) {
+        if (mayBeReleased(lookup) && of(instance, lookup).contains(asked)) {
           var _ = add(instance, lookup, asked, 0, batches);
         }
       }
@@ -344,11 +372,33 @@ public final class AskedSources {
 
   /** Writes the cursors, for a cut that follows at once. */
   public void write(long openInstances) {
+    forgetOldGaps();
     all().stream().filter(asked -> !asked.isWritten()).forEach(asked -> asked.write(openInstances));
     all().forEach(asked -> asked.releases().write());
     hasUnwritten = false;
     // Only saved rows are asked about or released. And a cursor that lags is still unwritten.
     context.tables().whenSaved(() -> all().forEach(AskedSource::stir));
+  }
+
+  /** Whether some stored instance may get its verdict sooner than it would have without a gap. */
+  boolean mayHastenAVerdict(Gap gap) {
+    return gap.to() >= Epochs.MAX || summary.mayAGapHastenAnyFrom(oldestEpoch);
+  }
+
+  /**
+   * It goes by the rows and not by the open instances, since a lost partition opens all rows again.
+   */
+  private void forgetOldGaps() {
+    if (all().stream().allMatch(asked -> asked.heard().gaps().isEmpty())) {
+      return;
+    }
+    List<StoredInstance> oldest = instances.scan(InstanceId.firstOf(0), order.end(), 1).rows();
+    oldestEpoch = (oldest.isEmpty() ? order.end() : oldest.getFirst().id).epoch();
+    long first = summary.firstReadFrom(oldestEpoch);
+    int left = GAPS_FORGOTTEN_A_CUT;
+    for (AskedSource asked : all()) {
+      left -= asked.heard().forgetGapsBefore(first, left);
+    }
   }
 
   private void addWhatItLacks(StoredInstance instance, Map<AskedSource, Lasting.Keep> batches) {

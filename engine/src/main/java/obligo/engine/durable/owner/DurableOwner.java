@@ -352,9 +352,11 @@ public final class DurableOwner {
     List<Lasting.Tag> included = asked.follow(news);
     included.forEach(tag -> arrivingFor(tag.instance()).isNewlyIncluded = true);
     for (Gap gap : news.answers().gaps()) {
-      if (included.isEmpty()
-          ? asked.heard().add(gap)
-          : asked.heard().add(gap, included.getFirst().instance(), told)) {
+      boolean isNew =
+          included.isEmpty()
+              ? asked.heard().add(gap)
+              : asked.heard().add(gap, included.getFirst().instance(), told);
+      if (isNew && sources.mayHastenAVerdict(gap)) {
         review.request();
       }
     }
@@ -370,6 +372,7 @@ public final class DurableOwner {
     for (; work < budget && !arriving.isEmpty(); work++) {
       var next = arriving.pollFirstEntry();
       StoredInstance instance = instances.get(next.getKey());
+      work += context.tables().takeRowsWaited();
       if (instance == null) {
         continue;
       }
@@ -402,7 +405,7 @@ public final class DurableOwner {
     }
     int work = instance == null ? 1 : judge.finish();
     longestJudgement = Math.max(longestJudgement, work);
-    return work;
+    return work + context.tables().takeRowsWaited();
   }
 
   /** A shelved instance's verdict does not pass through the pending set, which would do this. */

@@ -3,16 +3,13 @@ package obligo.engine.durable.owner;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 import obligo.engine.durable.rows.GapRanges;
 import obligo.engine.durable.rows.InstanceKeys;
 import obligo.formats.ByteReader;
@@ -22,6 +19,7 @@ import obligo.protocol.Frontier;
 import obligo.protocol.Gap;
 import obligo.protocol.InstanceId;
 import obligo.protocol.Lasting.Cursor;
+import obligo.state.Tables;
 import org.jspecify.annotations.Nullable;
 
 /** What an owner's store holds about one {@code Source}: how far it has answered, and its gaps. */
@@ -41,7 +39,7 @@ public final class Heard {
   private boolean lags;
 
   private final int[] nodes;
-  private final Map<Integer, GapRanges> gaps = new TreeMap<>();
+  private final HeardGaps gaps;
   private long changes;
 
   /**
@@ -50,13 +48,9 @@ public final class Heard {
    */
   private final NavigableMap<InstanceId, @Nullable Frontier> runs = new TreeMap<>();
 
-  /**
-   * By the first row that they hold for, the further gaps that a search of the past has found. A
-   * journal may have dropped such epochs only after it had answered the earlier rows for them.
-   */
-  private final NavigableMap<InstanceId, Map<Integer, GapRanges>> gapsOfLaterRows = new TreeMap<>();
-
-  public Heard(int[] nodes, InstanceId first) {
+  /** It begins with the gaps that the store has under the source's number. */
+  public Heard(Tables tables, int source, int[] nodes, InstanceId first) {
+    gaps = new HeardGaps(tables, source);
     this.nodes = nodes;
     this.first = first;
     cursors.add(new Cursor(Cursor.NO_MARK, first, Frontier.ofAll(nodes.length, -1)));
@@ -121,8 +115,8 @@ public final class Heard {
       }
     }
     InstanceId ofEpochs = requireNonNull(runs.floorKey(row));
-    InstanceId ofGaps = gapsOfLaterRows.floorKey(row);
-    return ofGaps != null && ofEpochs.isBefore(ofGaps) ? ofGaps : ofEpochs;
+    InstanceId ofGaps = gaps.firstWithTheSameAs(row);
+    return ofEpochs.isBefore(ofGaps) ? ofGaps : ofEpochs;
   }
 
   /** Makes room for rows from this place on, before which all rows so far have been asked. */
@@ -198,7 +192,7 @@ public final class Heard {
 
   /** Takes a gap that holds for all rows. Returns whether any of it is new. */
   public boolean add(Gap gap) {
-    return addTo(gaps, gap);
+    return addFrom(HeardGaps.ALL_ROWS, gap);
   }
 
   /**
@@ -210,14 +204,14 @@ public final class Heard {
     var past = new Gap(gap.node(), gap.from(), last);
     boolean isNew =
         last < gap.to() && add(new Gap(gap.node(), Math.max(gap.from(), last + 1), gap.to()));
-    if (past.from() <= last && !gapsOf(gap.node(), firstRow, past.from(), last).contains(past)) {
-      isNew |= addTo(gapsOfLaterRows.computeIfAbsent(firstRow, _ -> new TreeMap<>()), past);
+    if (past.from() <= last && !gaps.of(gap.node(), firstRow, past.from(), last).contains(past)) {
+      isNew |= addFrom(firstRow, past);
     }
     return isNew;
   }
 
-  private boolean addTo(Map<Integer, GapRanges> byNode, Gap gap) {
-    boolean isNew = rangesOf(byNode, gap).add(gap.from(), gap.to());
+  private boolean addFrom(InstanceId firstRow, Gap gap) {
+    boolean isNew = gaps.add(gap, firstRow);
     if (isNew) {
       noteChange();
       forgetWhatWasWritten(); // A successor that was told of it again would begin no review.
@@ -225,49 +219,25 @@ public final class Heard {
     return isNew;
   }
 
-  private static GapRanges rangesOf(Map<Integer, GapRanges> byNode, Gap gap) {
-    return byNode.computeIfAbsent(gap.node(), _ -> new GapRanges());
+  HeardGaps gaps() {
+    return gaps;
   }
 
-  /** What lies of a row's gaps in a range of epochs. */
-  List<Gap> gapsIn(InstanceId row, long from, long to) {
-    return gapsIn(row, byNode -> within(byNode, from, to));
-  }
-
-  /** The same for one node. */
+  /** What lies of a row's gaps at one node in a range of epochs. */
   List<Gap> gapsOf(int node, InstanceId row, long from, long to) {
-    return gapsIn(
-        row,
-        byNode ->
-            byNode.containsKey(node)
-                ? within(Map.of(node, byNode.get(node)), from, to)
-                : List.of());
+    return gaps.of(node, row, from, to);
   }
 
-  private List<Gap> gapsIn(InstanceId row, Function<Map<Integer, GapRanges>, List<Gap>> choice) {
-    if (gapsOfLaterRows.isEmpty()) {
-      return choice.apply(gaps);
+  /**
+   * Forgets some gaps that end before an epoch, and returns how many. It is an error if a row that
+   * has had an answer reads so early. Any other is told all its gaps with its first.
+   */
+  int forgetGapsBefore(long epoch, int limit) {
+    int forgotten = gaps.forgetBefore(epoch, limit);
+    if (forgotten > 0) {
+      noteChange();
     }
-    Map<Integer, GapRanges> joined = new TreeMap<>();
-    Stream.concat(Stream.of(gaps), gapsOfLaterRows.headMap(row, true).values().stream())
-        .flatMap(byNode -> choice.apply(byNode).stream())
-        .forEach(gap -> rangesOf(joined, gap).add(gap.from(), gap.to()));
-    return choice.apply(joined);
-  }
-
-  private static List<Gap> within(Map<Integer, GapRanges> byNode, long from, long to) {
-    if (byNode.isEmpty() || to < from) {
-      return List.of();
-    }
-    List<Gap> within = new ArrayList<>();
-    byNode.forEach(
-        (node, ranges) ->
-            ranges
-                .in(from, to)
-                .forEach(
-                    (start, last) ->
-                        within.add(new Gap(node, Math.max(start, from), Math.min(last, to)))));
-    return within;
+    return forgotten;
   }
 
   public void write(ByteWriter out) {
@@ -288,30 +258,12 @@ public final class Heard {
                 });
       }
     }
-    if (nodes.length == 1) {
-      gaps.getOrDefault(nodes[0], new GapRanges()).write(out);
-    } else {
-      write(gaps, out);
-    }
-    gapsOfLaterRows.forEach(
-        (firstRow, byNode) -> {
-          InstanceKeys.write(out, firstRow);
-          write(byNode, out);
-        });
-  }
-
-  private static void write(Map<Integer, GapRanges> byNode, ByteWriter out) {
-    out.writeVarint(byNode.size());
-    byNode.forEach(
-        (node, ranges) -> {
-          out.writeVarint(node);
-          ranges.write(out);
-        });
+    out.writeVarint(0); // Its list of gaps is empty, since those have their own rows.
   }
 
   /** Reads a row to its end. */
-  public static Heard read(ByteReader in, int[] nodes) {
-    var heard = new Heard(nodes, InstanceKeys.read(in));
+  public static Heard read(Tables tables, int source, int[] nodes, ByteReader in) {
+    var heard = new Heard(tables, source, nodes, InstanceKeys.read(in));
     for (int left = in.readCount(); left > 0; left--) {
       Map<Integer, InstanceId> leftOut = new TreeMap<>();
       heard.moveTo(new Cursor(in.readVarint(), InstanceKeys.read(in), Frontier.read(in), leftOut));
@@ -320,16 +272,18 @@ public final class Heard {
       }
     }
     for (int left = nodes.length == 1 ? 1 : in.readCount(); left > 0; left--) {
-      heard.gaps.put(nodes.length == 1 ? nodes[0] : in.readInt(), GapRanges.read(in));
+      heard.readGaps(HeardGaps.ALL_ROWS, nodes.length == 1 ? nodes[0] : in.readInt(), in);
     }
-    heard.gaps.values().removeIf(ranges -> ranges.in(0, Epochs.FOREVER).isEmpty());
     while (in.hasMore()) {
-      Map<Integer, GapRanges> byNode = new TreeMap<>();
-      heard.gapsOfLaterRows.put(InstanceKeys.read(in), byNode);
+      InstanceId firstRow = InstanceKeys.read(in);
       for (int left = in.readCount(); left > 0; left--) {
-        byNode.put(in.readInt(), GapRanges.read(in));
+        heard.readGaps(firstRow, in.readInt(), in);
       }
     }
     return heard;
+  }
+
+  private void readGaps(InstanceId firstRow, int node, ByteReader in) {
+    GapRanges.readList(in).forEach((from, to) -> gaps.add(new Gap(node, from, to), firstRow));
   }
 }

@@ -5,9 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import obligo.engine.durable.rows.GroupFrontier;
-import obligo.model.Epochs;
+import obligo.logic.NodeGaps;
 import obligo.protocol.Frontier;
-import obligo.protocol.Gap;
 import obligo.protocol.InstanceId;
 
 /**
@@ -50,12 +49,12 @@ final class KeepersFrontiers {
     Frontier one = first.through(row);
     Frontier other = second.through(row);
     return new Told(
-        one, other, new GroupFrontier(members, one.max(other, members), from -> gaps(row, from)));
+        one, other, new GroupFrontier(members, one.max(other, members), () -> gaps(row)));
   }
 
-  private List<Gap> gaps(InstanceId row, long from) {
+  private List<NodeGaps> gaps(InstanceId row) {
     return Stream.of(first, second)
-        .map(it -> GroupFrontier.covered(it.gapsIn(row, from, Epochs.FOREVER), it.through(row)))
+        .map(it -> it.gaps().sharedBy(row, it.through(row)))
         .flatMap(List::stream)
         .toList();
   }

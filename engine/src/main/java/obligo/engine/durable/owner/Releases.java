@@ -19,8 +19,8 @@ import obligo.state.Tables;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The decided instances whose obligations with no last epoch one source may still keep. Each has a
- * row until the node has saved its release, so no restart leaves such an obligation behind.
+ * The decided instances whose endless or busy obligations one source may still keep. Each has a row
+ * until the node has saved its release, so no restart leaves such an obligation behind.
  *
  * <pre>
  * key = source instance        value = as in the {@link InstanceTable}, with no matches

@@ -29,6 +29,9 @@ final class RepeatFilter {
 
   private int noted;
 
+  /** By slot and node, the last value of a state that it has given the row. */
+  private final Long2IntMap given = new Long2IntOpenHashMap(0);
+
   RepeatFilter(InstanceTable instances, AskedSources sources, StoredInstance instance) {
     this.instances = instances;
     this.sources = sources;
@@ -91,7 +94,16 @@ final class RepeatFilter {
     return known == NONE ? Matches.OFF : instance.matches.value(known);
   }
 
+  /** A value that a state has already is left out, so that its row is not written again. */
   private void take(Lookup lookup, Matches news, int at, long epoch) {
+    if (lookup.query() instanceof Query.States) {
+      long place = StoredInstance.slotAndNode(lookup.slot(), news.node(at));
+      int was = given.getOrDefault(place, (int) lastValue(lookup, news.node(at)));
+      if (news.value(at) == was) {
+        return;
+      }
+      given.put(place, (int) news.value(at));
+    }
     instance.isChanged = true;
     instances
         .reports()

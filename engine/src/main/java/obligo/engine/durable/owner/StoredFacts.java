@@ -14,12 +14,12 @@ import obligo.engine.durable.rows.Source;
 import obligo.engine.owner.AskedBatch;
 import obligo.logic.Facts;
 import obligo.logic.LateNodes;
+import obligo.logic.NodeGaps;
 import obligo.model.Epochs;
 import obligo.planner.Lookup;
 import obligo.planner.Need;
 import obligo.planner.Query;
 import obligo.planner.Values;
-import obligo.protocol.Gap;
 import obligo.protocol.InstanceId;
 import obligo.protocol.Matches;
 import org.jspecify.annotations.Nullable;
@@ -164,7 +164,8 @@ final class StoredFacts {
       long to = Math.min(row.to(lookup), lastChance);
       long from = Math.min(row.from(lookup), to);
       if (sources.of(row, lookup).stream()
-          .anyMatch(it -> !it.heard().gapsIn(row.id, from, to).isEmpty())) {
+          .flatMap(it -> it.heard().gaps().sharedBy(row.id).stream())
+          .anyMatch(gaps -> gaps.hasAnyIn(from, to))) {
         return true;
       }
     }
@@ -227,8 +228,8 @@ final class StoredFacts {
       all.add(new LateNodes.Late(source.nodes()[0], through));
       furthest = Math.max(furthest, through);
       if (lookup.query() instanceof Query.Events) {
-        for (Gap gap : source.heard().gapsIn(row.id, row.from(lookup), through)) {
-          facts.gap(slot, gap.node(), gap.from(), gap.to());
+        for (NodeGaps gaps : source.heard().gaps().sharedBy(row.id)) {
+          facts.gaps(slot, gaps, row.from(lookup), through);
         }
       }
       await(new Awaited(row, lookup, source, to), through);

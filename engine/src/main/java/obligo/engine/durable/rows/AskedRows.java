@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import obligo.logic.NodeGaps;
 import obligo.planner.Need;
 import obligo.planner.Values;
 import obligo.protocol.Answers;
@@ -178,9 +179,16 @@ public final class AskedRows {
 
     GroupFrontier frontier() {
       if (frontier == null) {
-        frontier = new GroupFrontier(nodes, through, _ -> GroupFrontier.covered(gaps, through));
+        frontier = new GroupFrontier(nodes, through, this::coveredGaps);
       }
       return frontier;
+    }
+
+    private List<NodeGaps> coveredGaps() {
+      var all = new NodeGaps();
+      GroupFrontier.covered(gaps, through)
+          .forEach(gap -> all.add(gap.node(), gap.from(), gap.to()));
+      return List.of(all);
     }
 
     boolean needsNoneAfter(long epoch, long last) {

@@ -4,7 +4,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import obligo.formats.ByteReader;
-import obligo.formats.ByteWriter;
 import obligo.model.Epochs;
 
 /** The epochs of one node that are unknown. */
@@ -35,20 +34,16 @@ public final class GapRanges {
         before != null && before.getValue() >= from ? before.getKey() : from, true, to, true);
   }
 
-  public void write(ByteWriter out) {
-    out.writeVarint(gaps.size());
-    gaps.forEach(
-        (from, to) -> {
-          out.writeVarint(from);
-          out.writeVarint(to);
-        });
+  boolean isEmpty() {
+    return gaps.isEmpty();
   }
 
-  public static GapRanges read(ByteReader in) {
-    var ranges = new GapRanges();
+  /** Reads a list that is part of another row, which before version 10 had all gaps. */
+  public static Map<Long, Long> readList(ByteReader in) {
+    Map<Long, Long> all = new TreeMap<>();
     for (int left = in.readCount(); left > 0; left--) {
-      ranges.gaps.put(in.readVarint(), in.readVarint());
+      all.put(in.readVarint(), in.readVarint());
     }
-    return ranges;
+    return all;
   }
 }

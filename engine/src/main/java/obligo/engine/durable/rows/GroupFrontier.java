@@ -2,7 +2,7 @@ package obligo.engine.durable.rows;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import obligo.logic.Facts;
 import obligo.logic.LateNodes;
 import obligo.logic.NodeGaps;
@@ -18,20 +18,14 @@ import org.jspecify.annotations.Nullable;
 public final class GroupFrontier {
   private final Frontier through;
   private final LateNodes late;
-  private final LongFunction<List<Gap>> gapsFrom;
-  private @Nullable NodeGaps gaps;
+  private final Supplier<List<NodeGaps>> allGaps;
+  private @Nullable List<NodeGaps> gaps;
   private int work;
 
-  /** The gaps have been read from this epoch on. */
-  private long firstRead;
-
-  /** That of the first row which asked for them. */
-  private long firstWanted;
-
-  /** The function gives every gap that reaches an epoch, or a later one. */
-  public GroupFrontier(int[] members, Frontier through, LongFunction<List<Gap>> gapsFrom) {
+  /** The supplier gives every gap that the frontier covers, once a row needs them. */
+  public GroupFrontier(int[] members, Frontier through, Supplier<List<NodeGaps>> allGaps) {
     this.through = through;
-    this.gapsFrom = gapsFrom;
+    this.allGaps = allGaps;
     work = members.length;
     late =
         through.least() == through.most()
@@ -54,7 +48,7 @@ public final class GroupFrontier {
     return through;
   }
 
-  /** The members and gaps that it has gone through since the last call. */
+  /** The members that it has gone through since the last call. */
   public int takeWork() {
     int done = work;
     work = 0;
@@ -67,17 +61,7 @@ public final class GroupFrontier {
   }
 
   public void copyGapsTo(Facts facts, int slot, long from, long to) {
-    if (gaps == null || from < firstRead) {
-      // Each reading at least doubles the span, so rows in any order cost few of them.
-      firstWanted = gaps == null ? from : firstWanted;
-      firstRead = from - (firstWanted - from);
-      var all = new NodeGaps.Builder();
-      for (Gap gap : gapsFrom.apply(firstRead)) {
-        all.add(gap.node(), gap.from(), gap.to());
-        work++;
-      }
-      gaps = all.build();
-    }
-    facts.gaps(slot, gaps, from, to);
+    gaps = gaps == null ? allGaps.get() : gaps;
+    gaps.forEach(some -> facts.gaps(slot, some, from, to));
   }
 }

@@ -1,5 +1,6 @@
 package obligo.engine.durable.rows;
 
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import obligo.formats.ByteReader;
@@ -66,7 +67,16 @@ public enum Progress {
   LATE('l'),
 
   /** The count of the {@code Audit}. */
-  OPEN('v');
+  OPEN('v'),
+
+  /** From version 10, by {@link Source}: the {@link StoredGaps} that it has told. */
+  HEARD_GAP('j'),
+
+  /** From version 10, by the number of an index: the {@link StoredGaps} that it lacks. */
+  UNFILED('y'),
+
+  /** From version 10: the {@code RowSummary}. */
+  SUMMARY('z');
 
   private final byte letter;
 
@@ -92,9 +102,24 @@ public enum Progress {
   }
 
   private byte[] keyOf(int number) {
+    return beginKey(number).toByteArray();
+  }
+
+  /** For a kind that has many rows under one number. */
+  public ByteWriter beginKey(int number) {
     ByteWriter key = beginKey();
     Keys.writeNumber(key, number);
-    return key.toByteArray();
+    return key;
+  }
+
+  /** Gives the rest of the key, and the value, of each row of such a kind under one number. */
+  public void forEachUnder(Tables tables, int number, BiConsumer<ByteReader, ByteReader> visitor) {
+    byte[] prefix = keyOf(number);
+    for (Row row : tables.scan(Table.PROGRESS, prefix, Keys.endOf(prefix), Integer.MAX_VALUE)) {
+      var key = new ByteReader(row.key());
+      key.skip(prefix.length);
+      visitor.accept(key, new ByteReader(row.value()));
+    }
   }
 
   /** Gives the value and the number of each row, in order. */

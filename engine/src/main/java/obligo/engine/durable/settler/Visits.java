@@ -43,7 +43,7 @@ public final class Visits {
       int limit = Math.ceilDiv(budget, next.workARow);
       long deletedBefore = tables.deletedRowsScanned();
       List<Row> rows = next.range.read(next.from, limit);
-      work += (int) (tables.deletedRowsScanned() - deletedBefore);
+      work += (int) (tables.deletedRowsScanned() - deletedBefore) + tables.takeRowsWaited();
       rows.forEach(next.visitor);
       if (rows.size() == limit) {
         left.addFirst(

@@ -18,6 +18,8 @@ import obligo.protocol.Frontier;
 import obligo.protocol.Gap;
 import obligo.protocol.InstanceId;
 import obligo.protocol.Lasting.Cursor;
+import obligo.state.MemoryStateStore;
+import obligo.state.Tables;
 import org.junit.jupiter.api.Test;
 
 /** Compares what rows share with a naive twin, which asks each keeper about each member. */
@@ -38,7 +40,7 @@ class KeepersFrontiersTest {
     Keeper(Random random) {
       first = InstanceId.firstOf(random.nextInt(2));
       end = first;
-      heard = new Heard(MEMBERS, first);
+      heard = new Heard(new Tables(new MemoryStateStore().open(Runnable::run)), 0, MEMBERS, first);
       Arrays.fill(epochs, -1);
     }
 
