@@ -7,7 +7,7 @@ import obligo.model.EpochTimes;
  * The time up to which a source may have saved records and then forgotten them, since its journal
  * was lost or put back. Their ids and offsets went with them. So a late event from before that time
  * may be a repeat, which other nodes have counted already. So may one that came by arrival in an
- * outage, with no id or key.
+ * outage, with no id or key, and one of a topic that has replaced another.
  */
 final class ForgottenTime {
   private static final int TAG = 9;

@@ -377,6 +377,13 @@ public final class LiveSource {
     state.forgotten.extendTo(Math.max(nowMs, sealedUntilMs()) + 1);
   }
 
+  /** It reads another topic from its start, which may be a copy of the last. */
+  void noteThatAllMayComeAgain(long nowMs) {
+    noteThatItMayHaveForgottenRecords(
+        Math.max(nowMs, state.source.times().startMs(batcher.firstEmptyEpoch())));
+    batcher.doubtAnswers();
+  }
+
   /** An operator has said that its journal lacks what it may have saved until that time. */
   public void notePutBack(long lostUntilMs) {
     state.noteLoss(lostUntilMs);

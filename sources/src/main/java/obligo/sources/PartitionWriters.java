@@ -38,6 +38,10 @@ final class PartitionWriters extends WriterPolicy {
   @Override
   void begin(long lastServedMs, long nowMs) {
     state.frontiers.keepOnly(state.offsets.writers());
+    if (state.forgotten.beforeEpoch(state.source.times()) > state.batcher.nextEpoch()) {
+      // Its open epochs may have messages of a topic that the present one is a copy of.
+      state.batcher.doubtAnswers();
+    }
   }
 
   @Override

@@ -231,6 +231,7 @@ public final class TopicSource {
       watch.dropTheScan();
       readTimes.clear();
       lastLossMs = nowMs;
+      live.noteThatAllMayComeAgain(nowMs);
       // The slowest of the old partitions may be gone, and no longer hold the seals back.
       IntStream.range(0, offsets.partitions()).forEach(it -> live.noteLoss(greatestMs(it) + 1));
     }
