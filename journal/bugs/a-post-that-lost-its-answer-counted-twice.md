@@ -39,4 +39,7 @@ Neither answer seemed slow, since a post arrives only when it is read. And a dou
 A copy is said to have happened up to an epoch earlier. So it doubts every instance that it matches and whose window begins in its epoch, or that tests order there, even where its original proves the verdict. A payment that is sent again in the epoch of its sale makes `eventually[0,5s] paid(...)` `undecided`, which was `met` before the mark.
 Monitors cannot tell a copy from an event that arrived in an outage, which has no original beside it. The cure is a kind of mark of its own, which changes the journal and what monitors pass on.
 
-**Test.** `TwinPostsTest.theOriginalAloneMeetsAWindowThatBeginsInItsEpoch`.
+A model showed on real processes that the same mark misleads in the first epoch of a new version of the rules. The copy may then have happened under the former version, so it gets `undecided` from a rule that has been removed, though its original has no such instance. Three epochs later it gets none.
+To take a copy beside an equal event for one of its own epoch was weighed, and left: a source by arrival gives that mark to an event that may truly be of the former version, and a new rule could then call it `broken`.
+
+**Tests.** `theOriginalAloneMeetsAWindowThatBeginsInItsEpoch` and `aTwinInAVersionsFirstEpochHasNoInstanceOfARemovedRule`, in `TwinPostsTest`.

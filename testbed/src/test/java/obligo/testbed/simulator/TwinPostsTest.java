@@ -56,6 +56,25 @@ class TwinPostsTest {
     assertVerdicts("auth at a expect eventually[30,50] P at b", "MET");
   }
 
+  @Test
+  @KnownBug(value = "twin-at-an-edge", fails = "r 1 UNDECIDED")
+  void aTwinInAVersionsFirstEpochHasNoInstanceOfARemovedRule() {
+    var nodes = new StoringCluster("rule r on x: capture at b expect x.id <= 100");
+    nodes.idle(10);
+    nodes.change("rule other on x: leg at a expect x.id <= 100");
+    nodes.cluster.runFor(2_000);
+    long start = nodes.cluster.rulebook(0).version(2).start();
+    nodes.idle((int) (start - nodes.epoch));
+    assertThat(nodes.epoch).isEqualTo(start);
+    Event capture = events(CAPTURE, 500, 501).getFirst();
+    List<Event> both = List.of(capture, capture);
+    var marks = new Batch.Marks(List.of(Delay.NONE, Delay.OF_A_TWIN), 0, false);
+    nodes.end(B, LateMatchesTest.with(Batch.sealed(nodes.epoch, both), both, marks));
+    nodes.idle(10);
+
+    assertThat(nodes.named).isEmpty();
+  }
+
   private static void assertVerdicts(String rule, String verdicts) {
     String text = rule.replace("P", "capture(id == x.id)");
     for (long storedAtAge : List.of(3L, 10_000L)) {
