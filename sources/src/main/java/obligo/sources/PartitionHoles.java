@@ -157,7 +157,7 @@ final class PartitionHoles {
   private boolean isLong(long holeMs, Source source) {
     Source.Kafka kafka = source.requireKafka();
     // With ticks, it need not have been steady, nor on time.
-    return awaitsTicks(kafka) && rhythm.reachedMs() >= beginningMs
+    return (awaitsTicks(kafka) && rhythm.reachedMs() >= beginningMs)
         ? holeMs > safeMs(kafka)
         : rhythm.suggestsALoss(holeMs, safeMs(kafka));
   }
