@@ -531,7 +531,10 @@ public final class NodeMonitor implements Monitor {
 
   @Override
   public boolean isCatchingUp() {
-    return (owner != null && owner.isRecovering()) || sessions.hasHadABacklogLately();
+    // While the log is behind, a successor would wait for its lease, and all who ask it too.
+    return (owner != null && owner.isRecovering())
+        || sessions.hasHadABacklogLately()
+        || producer.logIsBehind(nowMs);
   }
 
   /** Whether it is behind only since what waits for an absent node must be stored, or fills it. */

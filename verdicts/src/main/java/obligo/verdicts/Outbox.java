@@ -78,9 +78,13 @@ final class Outbox {
     return waiting.isEmpty() ? 0 : nowMs - waiting.getFirst().writtenMs;
   }
 
+  boolean isLogBehind(long nowMs) {
+    return unacknowledgedMs(nowMs) > BEHIND_MS;
+  }
+
   /** While the log is behind, records need not follow each other more closely than probes do. */
   long pauseEndsMs(long nowMs) {
-    return unacknowledgedMs(nowMs) > BEHIND_MS
+    return isLogBehind(nowMs)
         ? waiting.getLast().writtenMs + betweenProbesMs(nowMs)
         : Long.MIN_VALUE;
   }

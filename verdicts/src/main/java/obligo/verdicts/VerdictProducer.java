@@ -383,6 +383,11 @@ public final class VerdictProducer {
     return outbox.unacknowledgedMs(nowMs);
   }
 
+  /** Whether that is longer than a failover of the log takes. */
+  public boolean logIsBehind(long nowMs) {
+    return outbox.isLogBehind(nowMs);
+  }
+
   /** Logs a checkpoint, which is never committed before the decisions made so far. */
   public void saveCheckpoint(byte[] blob) {
     pending().changes().checkpoint(blob);

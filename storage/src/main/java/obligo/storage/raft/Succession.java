@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import obligo.storage.ControlLog;
 import obligo.storage.ReplicaStatus.Phase;
@@ -43,6 +46,8 @@ final class Succession {
   private final LeaderStrain strain;
   private final DiskLag diskLag;
   private final AtomicBoolean isHandingOverForItsDisk = new AtomicBoolean();
+  private final AtomicLong appliedByAFollower = new AtomicLong(-1);
+  private CompletableFuture<?> askingWhatIsApplied = CompletableFuture.completedFuture(null);
   private long handBackFromNanos = System.nanoTime();
   private long termLed;
   private long leadsSinceNanos;
@@ -216,10 +221,30 @@ final class Succession {
             leaderTerm.map(LeaderTerm::isWaiting).orElseGet(member::awaitsItsFirstEntry)
                 && !member.awaitsEntriesOnTheirWay(),
             member.applied().getIndex(),
-            member::cpuNanosIfApplying,
+            () -> cpuNanosUnlessOvertaken(member),
             System.nanoTime());
     long stuckNanos = Math.min(stallNanos, leaderTerm.map(LeaderTerm::ageNanos).orElse(stallNanos));
     return !peers.alone() && Duration.ofNanos(stuckNanos).toMillis() > peers.patienceMs();
+  }
+
+  /** Work on an entry is no excuse once a follower has shown that it can be done. */
+  private OptionalLong cpuNanosUnlessOvertaken(Member member) {
+    OptionalLong cpuNanos = member.cpuNanosIfApplying();
+    if (cpuNanos.isPresent() && askingWhatIsApplied.isDone()) {
+      askingWhatIsApplied =
+          CompletableFuture.allOf(
+              peers.others().stream()
+                  .map(this::askWhatIsApplied)
+                  .toArray(CompletableFuture[]::new));
+    }
+    return appliedByAFollower.get() > member.applied().getIndex() ? OptionalLong.empty() : cpuNanos;
+  }
+
+  private CompletableFuture<?> askWhatIsApplied(int seat) {
+    return peers
+        .send(seat, Peers.Call.STANDING, _ -> {})
+        .thenApply(
+            in -> appliedByAFollower.accumulateAndGet(Standing.read(in).applied(), Math::max));
   }
 
   private boolean isCutOff(Member member) {

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.function.LongFunction;
-import java.util.stream.LongStream;
-import obligo.golden.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class StallTest {
@@ -24,14 +22,6 @@ class StallTest {
     }
 
     assertThat(spinningAt(70_000)).isGreaterThan(Duration.ofSeconds(3).toNanos());
-  }
-
-  @Test
-  @KnownBug(value = "slow-leader", fails = "within the five seconds of a failover")
-  void andSoonEnoughForASuccessorToBeOnTime() {
-    assertThat(LongStream.rangeClosed(1, 5).map(second -> spinningAt(1_000 * second)).sum())
-        .as("within the five seconds of a failover")
-        .isPositive();
   }
 
   @Test

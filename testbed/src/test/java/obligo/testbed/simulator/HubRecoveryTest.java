@@ -90,6 +90,18 @@ class HubRecoveryTest {
     assertThat(catchingUp()).isEmpty();
   }
 
+  /** Its successor could get no lease. */
+  @Test
+  void soDoesANodeWhileItsHubLogsNothing() {
+    start("always[0,5] not recall", Tuning.DEFAULT, 3L << 30);
+    run(50);
+
+    cluster.leader(HUB).orElseThrow().pause(60_000);
+    run(30);
+
+    assertThat(catchingUp()).contains(0);
+  }
+
   /** The members have shed the state's past, and most of its changes are of a few busy keys. */
   @Test
   void soDoesAnAbsenceWhileAStateOutgrowsItsShareOfTheHeap() {
