@@ -57,6 +57,7 @@ A follower that is starved or cold leaves an election to the other for 400 ms, i
 | **in turn, and only while all is well** | chosen |
 
 - A lead waits 100 ms for each unit of its number, up to 51 s, and begins again whenever a condition lapses. So 400 nodes move ten leads a second at most, and those of one machine go back seconds apart. A small cluster hardly waits.
+- A stand-in whose records the log has left unacknowledged for 2 s counts as catching up, since its successor would wait for a lease.
 - A seat that has been silent for long is not steady, even if no call to it timed out. Leads used to go back half a second after a pause.
 - A process that was relieved for want of cores gets the lead back only 16 minutes after its rest, or when the stand-in is behind too. Its machine's room says nothing, since the lead's going made it.
 

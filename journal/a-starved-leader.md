@@ -30,6 +30,8 @@ The simulator charges a monitor for each packet, most of which a real process pa
 
 ## Giving the lead away
 
+This rule was [later replaced](a-lead-moves-when-that-helps.md#a-starved-leader).
+
 A leader hands over if all of these hold:
 
 - For 20 s more than three quarters of its samples found its monitor or a lane at work, or a command that had waited 600 ms.

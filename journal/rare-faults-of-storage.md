@@ -23,7 +23,7 @@ The open cases that lose data have since become [stated assumptions](what-storag
 | two-clusters | The old cluster runs beside a restored one | [Fixed](bugs/a-restore-missed-a-cluster-that-had-moved.md) if it had only moved. Open if `--gone` is untrue or it is started again, since [it then sees what it would with no restore](backups.md#what-a-restore-cannot-know) | `BackupTest`, and for the rest (`TwoClustersTest`) |
 | W52 | Four partitions that share four processes cannot be spread over three sites | Open. No placement of whole processes can do it, and [seating them anew](#attempts-that-failed) changes the roster | (`MovesTest`) |
 | H26-rest | Over 64 MiB or 16,384 entries are written during each restart of a replica | [Fixed](bugs/h26-a-replica-fetched-snapshots-for-ever.md) mostly for the bytes, which may now take a quarter of the free space: on busy cores its test once saw two snapshots, so it is marked as a race. The entries would have to come by thousands a second | `TooManyFaultsTest` |
-| slow-leader | A leader that spins keeps the lead for a minute, and with syncs of 1 s an election takes 19 s | Open, not tried. A disk that is slow only for large writes is [fixed](bugs/p49-a-slow-disk-kept-the-lead.md) | (`StallTest`), for the minute |
+| slow-leader | A leader that spins keeps the lead for a minute, and with syncs of 1 s an election takes 19 s | The first is [fixed](bugs/h34-a-spinning-leader-was-never-deposed.md), and the second was not tried. A disk that is slow only for large writes is [fixed](bugs/p49-a-slow-disk-kept-the-lead.md) | `SpinningLeaderTest` |
 | backup-hold | A backup's hold of 2 s may not cover four rounds to hundreds of leaders | Tried, and not reproduced. With 27 idle processes on three cores, three backups of three succeeded at the first attempt. Hundreds were not tried | none |
 | cut MANIFEST | RocksDB opens an earlier state of a store, and deletes its later files | Tried, and not reproduced. With its last 100 bytes cut off, a replicated store came back with every row. A local one began empty, as when it is lost | `ReplicatedStateStoreTest` |
 

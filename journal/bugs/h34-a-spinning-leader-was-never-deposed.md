@@ -8,6 +8,8 @@ Found in a review of the fix for H29.
 
 **Fix.** It counts for a minute of one entry. After that the usual 3 s run, and the leader steps down.
 
-**Test.** `StallTest.butOneThatIsNeverFinishedBecomesOne`.
+That minute was too long (K102). So the leader now asks its followers what they have applied, while an entry takes over 200 ms. Once one is further, work no longer counts, and it steps down after the usual 3 s.
 
-**Cost.** A leader also steps down if a sound entry takes it over a minute.
+**Tests.** `StallTest.butOneThatIsNeverFinishedBecomesOne` and `SpinningLeaderTest`.
+
+**Cost.** A leader also steps down if a sound entry takes it over a minute, or 3 s longer than a follower.

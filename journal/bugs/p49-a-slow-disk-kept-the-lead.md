@@ -17,4 +17,6 @@ The threshold is absolute and not relative to the others: if all are slow, nobod
 **A disk that was quick for one byte,** and slow for its entries, passed the probe and kept the lead. The probe now writes as much as the mean entry of the last second, at the process's replica with the largest. That is one more entry's bytes a second.
 Followers write the same entries, so such a disk stays slow once it has handed over. This was tried only with a delay in the probe, not on a throttled disk.
 
+The probe [no longer decides](p301-a-very-slow-disk-kept-the-lead.md) the handover.
+
 **Test.** `SlowDiskTest`.
