@@ -39,6 +39,6 @@ A closed node has no such claim, and may never hear of the version. Its journal 
 
 - A rule that moves a long look-back to another node, or whose group gains a listed node, must now wait as a new long look-back does.
 - An instance in the heap that waits for a silent node holds all that its owner reads, until it is stored. A stored one that waits for a large group holds all its members. That goes one step, and no further.
-- A node that has ever had a rule that reads a journal counts as its reader for good.
+- A node that once had a rule that reads a journal counts as its reader [until that rule's windows have passed](bugs/k97-a-former-reader-held-a-journal.md).
 - While the old minimum is stuck, a journal can keep a long look-back twice, if a step or a hub's rule reads it: their floors have it taken off already.
 - Nothing was measured on real processes. `JournalClaimsTest` runs each row of the first table with no retention, through restarts and changes.

@@ -113,7 +113,7 @@ public final class HubMonitor implements Monitor {
             context.planCache(),
             (version, plan) -> {
               int[] nodes = layout.nodesOf(self, plan.ruleSet().topology());
-              membership.admit(nodes, plan);
+              membership.admit(nodes, plan, version.start());
               IntStream.of(nodes).forEach(logServer::admit);
               router.addPlan(plan);
               sessions.addPlan(plan);

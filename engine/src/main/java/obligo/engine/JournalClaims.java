@@ -20,8 +20,8 @@ final class JournalClaims {
   /** Those of this hub and of its nodes, and for each other hub those of its whole partition. */
   private final Map<Integer, PerNode> claims = new HashMap<>();
 
-  void addPlan(Plan plan) {
-    reach.add(plan);
+  void addPlan(Plan plan, long start) {
+    reach.add(plan, start);
   }
 
   void take(int participant, PerNode claimed) {

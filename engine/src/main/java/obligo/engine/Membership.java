@@ -58,9 +58,9 @@ final class Membership {
    * Takes the nodes of a version. The low watermark waits until each that it lists has said what it
    * needs. One that no version has listed has no instances, and so needs nothing.
    */
-  void admit(int[] nodes, Plan plan) {
+  void admit(int[] nodes, Plan plan, long start) {
     plan.ruleSet().topology().members("all").orElseThrow().forEach(listed::set);
-    claims.addPlan(plan);
+    claims.addPlan(plan, start);
     if (nodes.length > ownNodes.length) {
       int known = ownNodes.length;
       ownNodes = nodes;

@@ -1,10 +1,11 @@
 package obligo.engine.rules;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongUnaryOperator;
 import obligo.language.LookBacks;
 import obligo.language.Place;
 import obligo.language.Trigger;
@@ -16,42 +17,81 @@ import obligo.planner.RulePlan;
 
 /** Which journals the rules can read, and how far back. In doubt, a rule can read any. */
 public final class JournalReach {
-  /** For the place of some triggers, the other nodes that their rules name. */
-  private final Map<Place.Named, BitSet> named = new HashMap<>();
+  private static final long NEVER = Long.MIN_VALUE;
 
-  /** The owners of rules that take a place from a field. */
-  private final BitSet readAny = new BitSet();
+  /** By the place of some triggers, a number for each place that their rules read. Empty is any. */
+  private static final class Readings {
+    final Map<Place.Named, Map<Optional<Place.Named>, Long>> byTriggers = new HashMap<>();
 
-  /** A stored instance can outlast many versions, so nothing is ever taken away. */
-  public void add(Plan plan) {
+    void keepHighest(Place.Named triggers, Optional<Place.Named> read, long number) {
+      byTriggers.computeIfAbsent(triggers, _ -> new HashMap<>()).merge(read, number, Math::max);
+    }
+  }
+
+  /** The last epoch that is read there. A stored instance can outlast many versions. */
+  private final Readings lastEpochs = new Readings();
+
+  /** How far beyond their own epoch the newest version's instances read there, at most. */
+  private Readings aheadInTheNewest = new Readings();
+
+  private long longestLookBack;
+  private int nodes;
+
+  /** Takes the plan of the next version, which starts at that epoch. */
+  public void add(Plan plan, long start) {
+    aheadInTheNewest.byTriggers.forEach(
+        (triggers, places) ->
+            places.forEach(
+                (read, ahead) ->
+                    lastEpochs.keepHighest(triggers, read, Epochs.plus(start, ahead))));
+    aheadInTheNewest = new Readings();
+    nodes = Math.max(nodes, plan.ruleSet().topology().nodes().size());
+    longestLookBack = Arrays.stream(Plans.lookBacksOf(plan)).reduce(longestLookBack, Math::max);
     for (RulePlan rule : plan.rules()) {
       if (rule.source().trigger() instanceof Trigger.OnEvent on) {
-        BitSet read = named.computeIfAbsent(on.place(), _ -> new BitSet());
+        long ahead =
+            Plans.allLookups(rule).mapToLong(it -> Math.max(0, it.last())).reduce(0, Epochs::plus);
         for (var lookup : Plans.allLookups(rule).toList()) {
           switch (lookup.place()) {
-            case Place.Named place -> place.members().forEach(read::set);
+            case Place.Named place ->
+                aheadInTheNewest.keepHighest(on.place(), Optional.of(place), ahead);
             case Place.Here _ -> {}
-            case Place.Addressed _, Place.OfBound _ -> on.place().members().forEach(readAny::set);
+            case Place.Addressed _, Place.OfBound _ ->
+                aheadInTheNewest.keepHighest(on.place(), Optional.empty(), ahead);
           }
         }
       }
     }
   }
 
-  /** An owner's claims, with {@code FOREVER} for journals that it reads at most as its own. */
+  /**
+   * An owner's claims, with {@code FOREVER} for journals that it reads at most as its own, or read
+   * only by earlier versions and in epochs that its claim has passed.
+   */
   public PerNode narrow(int owner, PerNode claims) {
-    if (readAny.get(owner)) {
-      return claims;
-    }
-    var read = new BitSet();
-    named.forEach(
-        (place, nodes) -> {
-          if (place.members().contains(owner)) {
-            read.or(nodes);
+    PerNode lastRead =
+        lastReadBy(owner, lastEpochs, last -> Epochs.plus(last, longestLookBack))
+            .combine(lastReadBy(owner, aheadInTheNewest, _ -> Epochs.FOREVER), Math::max);
+    return claims.combine(lastRead, (claim, last) -> claim <= last ? claim : Epochs.FOREVER);
+  }
+
+  private PerNode lastReadBy(int owner, Readings readings, LongUnaryOperator toEpoch) {
+    long[] ofNodes = new long[nodes];
+    Arrays.fill(ofNodes, NEVER);
+    long ofAll = NEVER;
+    for (var ofTriggers : readings.byTriggers.entrySet()) {
+      if (ofTriggers.getKey().members().contains(owner)) {
+        for (var reading : ofTriggers.getValue().entrySet()) {
+          long epoch = toEpoch.applyAsLong(reading.getValue());
+          ofAll = reading.getKey().isEmpty() ? Math.max(ofAll, epoch) : ofAll;
+          for (int node : reading.getKey().map(Place.Named::members).orElse(List.of())) {
+            ofNodes[node] = Math.max(ofNodes[node], epoch);
           }
-        });
-    return new PerNode(
-        read.length(), node -> read.get(node) ? claims.of(node) : Epochs.FOREVER, Epochs.FOREVER);
+        }
+      }
+    }
+    return new PerNode(nodes, node -> ofNodes[node], NEVER)
+        .combine(PerNode.everywhere(ofAll), Math::max);
   }
 
   /**

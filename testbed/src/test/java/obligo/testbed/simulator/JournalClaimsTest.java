@@ -45,6 +45,36 @@ class JournalClaimsTest {
   }
 
   @Test
+  void norThoseThatOnlyItsFormerRulesRead() {
+    cluster = start(PAID + "rule former on s: sale at t1 expect sale(id == s.id) at t0\n");
+    trade(20, NOBODY);
+    long end = cluster.change(PAID);
+    trade((int) end + 40, NOBODY);
+    cluster.virtual.leader(1).ifPresent(VirtualMonitor::stop);
+    trade(200, 1);
+
+    assertTrimmed(0);
+    cluster.restart(1);
+    assertAllAreMet("paid", 1, 0);
+  }
+
+  @Test
+  void unlessTheirInstancesCanStillBeOpen() {
+    String former =
+        "rule former on s: sale at t1 expect eventually[400,400] sale(id == s.id + 400) at t0\n";
+    cluster = start(PAID + former);
+    trade(20, NOBODY);
+    long end = cluster.change(PAID);
+    trade((int) end + 40, NOBODY);
+    cluster.virtual.leader(1).ifPresent(VirtualMonitor::stop);
+    trade(600, 1);
+
+    cluster.restart(1);
+    assertAllAreMet("paid", 1, 0);
+    assertThat(cluster.verdicts("former", 1, 0, end)).hasSize((int) end).containsOnly(Verdict.MET);
+  }
+
+  @Test
   void storedInstancesHoldBackOnlyTheJournalThatTheyWaitFor() {
     cluster = start(PAID.replace("[0,5]", "[0,9000]"));
     trade(20, NOBODY);
