@@ -119,7 +119,6 @@ class NewNodesTest {
   }
 
   @Test
-  @KnownBug(value = "live change", fails = "the replicas that share its heap")
   void aProcessThatGetsAReplicaOfItsJournalDividesItsHeapAnew(@TempDir Path folder)
       throws IOException {
     try (var cluster = new LocalServers(folder, NEW_CORE, RULES).startAll()) {

@@ -14,7 +14,7 @@ public final class ProcessHeap {
   }
 
   private final long bytes;
-  private final int seats;
+  private int seats;
   private int monitors;
 
   /** {@code seats} is how many replicas the process holds. It may come to lead them all. */
@@ -30,12 +30,17 @@ public final class ProcessHeap {
     return new ProcessHeap(bytes / 100 * PERCENT_BESIDE_SOURCES, seats);
   }
 
+  /** The process now holds so many replicas, since a node has been added. */
+  public synchronized void divideAmong(int replicas) {
+    seats = Math.max(1, replicas);
+  }
+
   public long bytes() {
     return bytes;
   }
 
   /** What each replica may hold of a share, whether it leads or not. */
-  public long partOf(HeapShare share) {
+  public synchronized long partOf(HeapShare share) {
     return share.of(bytes) / seats;
   }
 

@@ -280,6 +280,7 @@ public final class Host implements AutoCloseable {
     ownWitness.start();
     opener =
         seat -> {
+          heap.divideAmong(cluster.seats().heldBy(name).size());
           Wire wire = wires.computeIfAbsent(seat, packets::wire);
           Replica replica =
               cluster.layout().isHub(seat.participant())
