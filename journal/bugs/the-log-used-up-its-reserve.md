@@ -12,6 +12,6 @@ A retention is applied only when the log takes a snapshot, which is after so man
 
 In the same run, events were now refused at 254 MiB free, and all 240,000 saved ones had their verdicts. In another, three minutes after a lower retention was set, two of the three replicas had freed their space and events were saved again.
 
-**Cost.** Nodes stop taking events although their journals have room. A backlog or a global rule whose verdicts need more than the reserve can still stop the log. A partition with no leader warns nobody, so events then wait in the journals, as in any outage of the log.
+**Cost.** Nodes stop taking events although their journals have room. A backlog or a global rule could still use up the reserve: see [K98](k98-a-backlog-used-up-the-reserve.md). A partition with no leader warns nobody, so events then wait in the journals, as in any outage of the log.
 
 **Test.** `DiskRoomTest.eventsWaitWhileOnlyTheLogsDisksAreShort`, on both cores.

@@ -109,7 +109,7 @@ public enum Format {
   LINK(Scope.BETWEEN_PROCESSES, 'L', 4),
 
   /** What the replicas of a Raft group say to each other. */
-  REPLICATION(Scope.BETWEEN_PROCESSES, 'P', 9),
+  REPLICATION(Scope.BETWEEN_PROCESSES, 'P', 10),
 
   /** What monitors say in their sessions. */
   MONITOR_FRAMES(Scope.BETWEEN_PROCESSES, 'F', 11),

@@ -54,7 +54,8 @@ class FormatTest {
           "replication.5",
           "replication.6",
           "replication.7",
-          "replication.8");
+          "replication.8",
+          "replication.9");
 
   @Test
   void allThatUsersKeptAtLevelOneIsStillRead() {

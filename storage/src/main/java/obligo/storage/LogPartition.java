@@ -21,6 +21,9 @@ public interface LogPartition {
   /** As {@link Partition#isShortOfDisk}. */
   boolean isShortOfDisk();
 
+  /** As {@link Partition#isOutOfDisk}. */
+  boolean isOutOfDisk();
+
   /** Whether this replica led when that verdict was logged, as far back as its own start. */
   boolean wasProposedHere(long verdict);
 

@@ -16,4 +16,9 @@ public interface Partition {
   default boolean isShortOfDisk() {
     return false;
   }
+
+  /** Whether so little of the reserve is left that no more instances or verdicts may be logged. */
+  default boolean isOutOfDisk() {
+    return false;
+  }
 }

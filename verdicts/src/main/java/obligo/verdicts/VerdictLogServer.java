@@ -59,6 +59,9 @@ public final class VerdictLogServer {
 
   private static final long MOST_ROOM_BYTES = 16 << 20;
 
+  private static final String OUT_OF_DISK =
+      "its disks are nearly full, so verdicts wait. Make room, or lower verdict_retention_mib";
+
   private final Layout layout;
   private final int partition;
   private final long roomBytes;
@@ -147,9 +150,9 @@ public final class VerdictLogServer {
     }
   }
 
-  /** Why it has logged nothing for some seconds for want of the control log, for an operator. */
+  /** Why it logs nothing, if it lacks the control log or room on its disks, for an operator. */
   public Optional<String> whyWaiting(long nowMs) {
-    return control.whyWaiting(nowMs);
+    return log.isOutOfDisk() ? Optional.of(OUT_OF_DISK) : control.whyWaiting(nowMs);
   }
 
   /** Has a node that was added to the cluster checked too. */
@@ -203,7 +206,7 @@ public final class VerdictLogServer {
       case Message.AckRequest _ -> promptUntilMs.put(owner, nowMs + PROMPT_MS);
       case Message.Segment segment -> {
         lastRecordMs = nowMs;
-        if (cold == null && hasRoom()) {
+        if (cold == null && hasRoom() && !log.isOutOfDisk()) {
           gather(new Envelope(owner, replica, segment));
           early
               .computeIfAbsent(owner, _ -> new EarlySegments())

@@ -2,6 +2,9 @@ package obligo.verdicts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,6 +24,36 @@ class SlowLogTest {
   }
 
   private long proposedBytes;
+
+  @Test
+  void recordsWaitWhileItsDisksAreNearlyFullAndItSaysSo() {
+    var isFull = new AtomicBoolean(true);
+    var partition =
+        new Partition() {
+          @Override
+          public void propose(byte[] command, Consumer<byte[]> onReply) {
+            proposedBytes += command.length;
+          }
+
+          @Override
+          public boolean isOutOfDisk() {
+            return isFull.get();
+          }
+        };
+    var server =
+        new VerdictLogServer(Samples.LAYOUT, 0, 100, 0, partition, Log.GENEROUS, new Deaf());
+    byte[] record = new Message.Segment(1, 0, false, 0, new byte[SEGMENT_BYTES]).toBytes();
+
+    server.receive(0, 0, record, 0);
+    server.step(100);
+    assertThat(proposedBytes).as("its own commands alone").isBetween(1L, 1000L);
+    assertThat(server.whyWaiting(100).orElse("")).contains("nearly full");
+
+    isFull.set(false);
+    server.receive(0, 0, record, 200);
+    server.step(300);
+    assertThat(proposedBytes).isGreaterThan(SEGMENT_BYTES);
+  }
 
   @ParameterizedTest
   @CsvSource({"0, 4", "6, 6", "1000, 16"})

@@ -121,6 +121,11 @@ public final class PartitionReplica extends Replica {
       public boolean isShortOfDisk() {
         return log.isShortOfDisk();
       }
+
+      @Override
+      public boolean isOutOfDisk() {
+        return log.isOutOfDisk();
+      }
     };
   }
 

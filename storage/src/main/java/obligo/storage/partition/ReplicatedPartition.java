@@ -93,6 +93,11 @@ public final class ReplicatedPartition implements LogPartition, Machine.Factory 
   }
 
   @Override
+  public boolean isOutOfDisk() {
+    return !replica.isMajorityRoomy() && replica.isNearlyFull();
+  }
+
+  @Override
   public boolean wasProposedHere(long verdict) {
     PartitionMachine running = machine;
     return running != null && running.wasProposedHere(verdict);

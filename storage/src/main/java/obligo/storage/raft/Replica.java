@@ -107,6 +107,17 @@ public final class Replica implements AutoCloseable {
         || supervisor.member().filter(Member::followersMayHaveRoom).isPresent();
   }
 
+  /** Whether room is {@linkplain Room#SCARCE scarce} here, or at every follower that answers. */
+  public boolean isNearlyFull() {
+    List<Sender> answering =
+        supervisor.member().stream()
+            .flatMap(it -> peers.others().stream().flatMap(seat -> it.senderTo(seat).stream()))
+            .filter(Sender::isAnswering)
+            .toList();
+    return !supervisor.room().isAtLeast(Room.SHORT)
+        || (!answering.isEmpty() && answering.stream().noneMatch(it -> it.mayHave(Room.SHORT)));
+  }
+
   /** Whether its own disk has more free space than the reserve. */
   public boolean isRoomy() {
     return supervisor.isRoomy();
