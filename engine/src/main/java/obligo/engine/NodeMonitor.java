@@ -499,12 +499,21 @@ public final class NodeMonitor implements Monitor {
     long most = KeyRoom.mostKeysIn(heap);
     return new Pressure(
         new KeyRoom(most, settler.typesBeyond(most)),
-        owner == null ? Overflow.NONE : owner.overflow(),
+        overflow(),
         settler.isAwaited(),
         effort.isFlatOut() ? producer.pending().firstIncomplete() : Epochs.FOREVER);
   }
 
-  /** The same, told at each step, with or without a lease. */
+  private Overflow overflow() {
+    if (owner == null || durable == null) {
+      return Overflow.NONE;
+    }
+    return durable.isOutrun() && !isHeldUpByAnAbsentNode()
+        ? owner.overflow().withStored(durable.lastingTypes())
+        : owner.overflow();
+  }
+
+  /** Tells its pressure at each step, with or without a lease. */
   public void reportPressure(ProcessHeap heap, Consumer<Pressure> listener) {
     afterAStep = () -> listener.accept(pressureIn(heap));
   }

@@ -58,9 +58,10 @@ public enum Format {
    * abandonment. Version 11 adds the verdicts of late events under rules that are no longer in
    * force. In version 12 the control log may pass on a version that a restore has put back, and an
    * owner may retract an instance. In version 13 evidence says how late its trigger came, and a met
-   * verdict may have a trigger. From version 13 a change of rules may have details.
+   * verdict may have a trigger. From version 13 a change of rules may have details. From version 14
+   * a part of an epoch may be shelved, and a slice may skip entries.
    */
-  VERDICT_RECORDS(Scope.STORED, 'R', 7, 13),
+  VERDICT_RECORDS(Scope.STORED, 'R', 7, 14),
 
   /** The verdict log's old open instances: their records, files and parts of a snapshot. */
   SHELF(Scope.STORED, 'O', 1),
@@ -101,7 +102,8 @@ public enum Format {
    * version 5 adds other nodes' late events. In version 6 an obligation may have only a prefix of
    * its key, and a group fewer than eight shares. Version 7 says whether a late event's time is
    * exact, and version 8 whether it may be a repeat. In version 9 a gap may hold only from some
-   * instance on. In version 10 each gap has a row of its own.
+   * instance on. In version 10 each gap has a row of its own, the copying may have stopped within
+   * an epoch, and steps may lie there.
    */
   STATE_STORE(Scope.STORED, 'Q', 1, 10),
 

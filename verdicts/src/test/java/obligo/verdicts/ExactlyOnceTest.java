@@ -224,7 +224,13 @@ class ExactlyOnceTest {
     }
 
     private void useTheShelf(int owner, VerdictProducer producer) {
-      producer.shelved().shelveBefore(producer.pending().next() - 2, _ -> rule -> rule % 3 != 1);
+      long undeclared = producer.pending().firstUndeclared();
+      EpochInstances part = producer.pending().epochInstances(undeclared);
+      if (part != null && faulty) {
+        producer.shelved().shelveBefore(undeclared, part.size(), _ -> rule -> rule % 3 != 1);
+      } else {
+        producer.shelved().shelveBefore(producer.pending().next() - 2, _ -> rule -> rule % 3 != 1);
+      }
       InstanceList last = pages.getOrDefault(owner, new InstanceList());
       for (int place = 0; place < last.size(); place++) {
         if (!faulty || random.nextInt(12) == 0) {

@@ -189,7 +189,13 @@ class GoldenRecordsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"verdict-records.10", "verdict-records.11", "verdict-records.12"})
+  @ValueSource(
+      strings = {
+        "verdict-records.10",
+        "verdict-records.11",
+        "verdict-records.12",
+        "verdict-records.13"
+      })
   void aLogAndASnapshotOfALaterLevelGiveTheSameVerdictsUnderTheSameNumbers(String id)
       throws IOException {
     Golden old = Golden.of(id);

@@ -1,5 +1,6 @@
 package obligo.verdicts;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -8,6 +9,7 @@ import obligo.language.Rulebook;
 import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.Verdict;
+import obligo.verdicts.pending.EpochInstances;
 import obligo.verdicts.shelf.ShelfKey;
 import obligo.verdicts.shelf.ShelfSizes;
 import org.junit.jupiter.api.Test;
@@ -47,6 +49,27 @@ class ShelvedEpochTest {
     assertThat(log.verdicts).hasSize(EVENTS * RULES);
     assertThat(second.openInstances()).isZero();
     assertThat(log.shelfManifest().files()).isEmpty();
+  }
+
+  /** The first slice leaves nothing in the pending set, which then forgets its entries. */
+  @Test
+  void theSlicesOfAnEpochAreShelvedOneByOneUnderEntriesOfTheirOwn() {
+    List<Event> events = Collections.nCopies(30, new Event(1, new long[0], Event.NO_TEXTS));
+    for (int slice = 0; slice < 3; slice++) {
+      VerdictProducer producer = log.lease(0, 1 + slice, 1 + slice);
+      EpochInstances open = requireNonNull(producer.pending().declare(0, events, 10 * RULES));
+      assertThat(open.size()).isEqualTo(10 * slice + 10);
+      producer.shelved().shelveBefore(0, open.size(), _ -> _ -> true);
+      log.serve(0, producer);
+      assertThat(producer.pending().openInstances()).isZero();
+      log.restartFromSnapshot();
+    }
+
+    VerdictProducer last = log.lease(0, 4, 4);
+    assertThat(last.openInstances()).isEqualTo(30 * RULES);
+    shelveAndDecide(last);
+    assertThat(log.verdicts).hasSize(30 * RULES);
+    assertThat(log.rejected).isEmpty();
   }
 
   /** It gives verdicts to all, whether they are shelved, pending or decided. */

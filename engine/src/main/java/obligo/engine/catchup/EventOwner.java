@@ -299,7 +299,8 @@ public final class EventOwner {
             .beginAudit()
             .faults(
                 pending,
-                (epoch, entry, rule) -> isOwed(epoch, entry, rule) || isDurable(epoch, rule));
+                (epoch, entry, rule) ->
+                    isOwed(epoch, entry, rule) || durable.has(epoch, entry, rule));
     return Stream.concat(paths.auditSleepers().stream(), misplaced.stream()).toList();
   }
 
@@ -442,7 +443,8 @@ public final class EventOwner {
 
   private void owe(Batch epoch, Supplier<@Nullable EpochInstances> declaration) {
     EpochInstances earlier = pending.epochInstances(epoch.epoch());
-    int firstEntry = earlier == null ? 0 : earlier.size();
+    int firstEntry =
+        Math.max(earlier == null ? 0 : earlier.size(), pending.reservedEntries(epoch.epoch()));
     EpochInstances all = declaration.get();
     if (all != null) {
       boolean mayAllOpen = searches.isEmpty() && searching == null && window.isOpen(NEW);
@@ -540,7 +542,7 @@ public final class EventOwner {
       int slot = instances.isOpen(entry) ? instances.slotOf(entry, rule) : -1;
       if (slot >= 0
           && instances.isOpen(entry, slot)
-          && !isDurable(epoch, rule)
+          && !durable.has(epoch, entry, rule)
           && (from == InstanceState.HELD || admit(from, versionAt(epoch), rule, epoch, entry))) {
         chosen.add(entry, slot, rule);
       }
@@ -563,16 +565,12 @@ public final class EventOwner {
       for (int slot = 0; instances.isOpen(entry) && slot < instances.slots(entry); slot++) {
         if (instances.isOpen(entry, slot)
             && ofRules.test(instances.rule(entry, slot))
-            && !isDurable(instances.epoch(), instances.rule(entry, slot))) {
+            && !durable.has(instances.epoch(), entry, instances.rule(entry, slot))) {
           return false;
         }
       }
     }
     return true;
-  }
-
-  private boolean isDurable(long epoch, int rule) {
-    return epoch < durable.before() && durable.has(epoch, plans.inForceAt(epoch).rule(rule));
   }
 
   /** A journal that was lost lacks an epoch until its ledger sends that again, or closes it. */
@@ -620,7 +618,7 @@ public final class EventOwner {
       return 1;
     }
     int version = versionAt(owed.epoch);
-    boolean mayBeDurable = owed.epoch < durable.before();
+    boolean mayBeDurable = durable.hasReached(owed.epoch);
     var chosen = new Chosen(instances, Math.min(budget, instances.instances()));
     boolean checksTriggers = owed.pass == Pass.RECOVERED;
     boolean isSplit = owed.pass == Pass.SEARCHES || owed.pass == Pass.ALL_BUT_SEARCHES;
@@ -640,7 +638,8 @@ public final class EventOwner {
           continue;
         }
         work++;
-        if (!instances.isOpen(entry, slot) || (mayBeDurable && isDurable(owed.epoch, rule))) {
+        if (!instances.isOpen(entry, slot)
+            || (mayBeDurable && durable.has(owed.epoch, entry, rule))) {
           continue;
         }
         if (isLost) {

@@ -22,7 +22,6 @@ import obligo.engine.owner.SlowLanes;
 import obligo.engine.owner.SlowLanes.Rule;
 import obligo.engine.rules.Plans;
 import obligo.model.Epochs;
-import obligo.planner.RulePlan;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,19 +95,38 @@ final class HeldRules {
   }
 
   /** Forgets those that the durable path has taken. */
-  void handOver(Handover durable, Plans plans) {
+  void handOver(Handover durable) {
     queues.forEach(
         (rule, queue) -> {
-          RulePlan plan = plans.version(rule.version()).rule(rule.number());
           for (int left = queue.runs.size(); left > 0; left--) {
             HeldRun run = queue.runs.remove();
-            if (durable.has(run.epoch, plan)) {
-              bytes -= run.bytes() + (long) PENDING_BYTES * run.size();
-            } else {
-              queue.runs.add(run);
+            HeldRun rest = leftBy(durable, run, rule.number());
+            bytes += bytesOf(rest) - bytesOf(run);
+            if (rest.size() > 0) {
+              queue.runs.add(rest);
             }
           }
         });
+  }
+
+  private static HeldRun leftBy(Handover durable, HeldRun run, int rule) {
+    if (!durable.has(run.epoch, 0, rule)) {
+      return run;
+    }
+    var rest = new HeldRun(run.epoch);
+    if (run.epoch == durable.before().epoch()) {
+      run.forEach(
+          entry -> {
+            if (!durable.has(run.epoch, entry, rule)) {
+              rest.add(entry);
+            }
+          });
+    }
+    return rest;
+  }
+
+  private static long bytesOf(HeldRun run) {
+    return run.bytes() + (long) PENDING_BYTES * run.size();
   }
 
   /**

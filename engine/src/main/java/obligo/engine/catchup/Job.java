@@ -362,14 +362,15 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
 
   /** Drops the instances that the durable path has taken. */
   void handOver(Handover durable) {
-    if (durable.before() <= firstUnoffered) {
+    if (!durable.hasReached(firstUnoffered)) {
       return;
     }
     firstUnoffered = Epochs.FOREVER;
     for (int row = 0; row < rows.size(); row++) {
-      if (rows.isOpen(row) && durable.has(rows.epoch[row], plan.rule(rows.rule[row].number()))) {
+      if (rows.isOpen(row)
+          && durable.has(rows.epoch[row], rows.entry[row], rows.rule[row].number())) {
         leave(row, InstanceState.STORED);
-      } else if (rows.epoch[row] >= durable.before()) {
+      } else if (rows.epoch[row] >= durable.before().epoch()) {
         firstUnoffered = Math.min(firstUnoffered, rows.epoch[row]);
       }
     }

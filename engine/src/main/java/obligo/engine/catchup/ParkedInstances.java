@@ -48,11 +48,11 @@ final class ParkedInstances {
     }
 
     /** Returns how many the durable path has taken. */
-    private int handOver(Handover durable, Plans plans) {
+    private int handOver(Handover durable) {
       int before = size();
       int kept = 0;
       for (int i = 0; i < entriesAndRules.size(); i += 2) {
-        if (!durable.has(epoch, plans.inForceAt(epoch).rule(entriesAndRules.getInt(i + 1)))) {
+        if (!durable.has(epoch, entriesAndRules.getInt(i), entriesAndRules.getInt(i + 1))) {
           entriesAndRules.set(kept++, entriesAndRules.getInt(i));
           entriesAndRules.set(kept++, entriesAndRules.getInt(i + 1));
         }
@@ -145,8 +145,8 @@ final class ParkedInstances {
   }
 
   /** Forgets those that the durable path has taken, from this epoch on. */
-  void handOver(long first, Handover durable, Plans plans) {
-    bySources.values().removeIf(waiting -> waiting.handOver(first, durable, plans));
+  void handOver(long first, Handover durable) {
+    bySources.values().removeIf(waiting -> waiting.handOver(first, durable));
   }
 
   /** Resumes all, as when the rules change. */
@@ -271,12 +271,13 @@ final class ParkedInstances {
     }
 
     /** Returns whether none is left. */
-    boolean handOver(long first, Handover durable, Plans plans) {
+    boolean handOver(long first, Handover durable) {
       int before = epochs.size();
-      for (var each = epochs.subMap(first, durable.before()).values().iterator();
+      for (var each =
+              epochs.subMap(first, true, durable.before().epoch(), true).values().iterator();
           each.hasNext(); ) {
         Epoch parked = each.next();
-        size -= parked.handOver(durable, plans);
+        size -= parked.handOver(durable);
         if (parked.size() == 0) {
           each.remove();
           epochCount--;

@@ -27,6 +27,7 @@ import obligo.engine.rules.Plans;
 import obligo.logic.Facts;
 import obligo.model.Epochs;
 import obligo.planner.RulePlan;
+import obligo.protocol.InstanceId;
 import obligo.verdicts.pending.PendingInstances;
 
 /**
@@ -74,7 +75,7 @@ final class Paths {
   private long parkedAtMs = Long.MIN_VALUE;
   private long unreadAtMs = Long.MIN_VALUE;
   private long turn;
-  private long handedOverBefore;
+  private InstanceId handedOverBefore = InstanceId.firstOf(0);
   private long declaredBefore;
   private long openAtLastMove;
   private long movedAtMs;
@@ -148,11 +149,11 @@ final class Paths {
     lanes.beginStep();
     durable.noteBacklog(searches.nextEpoch());
     // This comes first, so that nothing is parked which the durable path has.
-    if (handedOverBefore < durable.before()) {
+    if (handedOverBefore.isBefore(durable.before())) {
       jobs.handOver(durable);
       live.handOver(durable);
-      held.handOver(durable, plans);
-      parked.handOver(handedOverBefore, durable, plans);
+      held.handOver(durable);
+      parked.handOver(handedOverBefore.epoch(), durable);
       handedOverBefore = durable.before();
     }
     reviewTheRoom();

@@ -8,13 +8,11 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import obligo.engine.owner.InstanceRoom;
 import obligo.engine.owner.Waits;
 import obligo.engine.rules.Plans;
-import obligo.language.Trigger;
 import obligo.model.Batch;
 import obligo.model.Epochs;
 import obligo.planner.Plan;
@@ -134,12 +132,7 @@ final class WaitingSearches {
 
   /** The event types that start such instances in this epoch. */
   Set<Integer> typesAt(long epoch) {
-    Plan plan = plans.inForceAt(epoch);
-    return rulesAt(epoch).stream()
-        .mapToObj(rule -> plan.rule(rule).source().trigger())
-        .filter(Trigger.OnEvent.class::isInstance)
-        .map(trigger -> ((Trigger.OnEvent) trigger).type().id())
-        .collect(Collectors.toUnmodifiableSet());
+    return Plans.typesOf(plans.inForceAt(epoch), rulesAt(epoch));
   }
 
   /** For an audit. */

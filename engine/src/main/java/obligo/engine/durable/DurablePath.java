@@ -3,6 +3,7 @@ package obligo.engine.durable;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
+import java.util.Set;
 import obligo.engine.durable.history.EventHistory;
 import obligo.engine.durable.keeper.FeedFilters;
 import obligo.engine.durable.owner.AskedSources;
@@ -39,8 +40,8 @@ import obligo.verdicts.pending.PendingInstances;
 import obligo.verdicts.shelf.ShelvedSet;
 
 /**
- * One node's durable path. An epoch's lasting instances pass through these stages, in order of
- * epochs:
+ * One node's durable path. Lasting instances pass through these stages, in the order of their
+ * epochs and entries. So the first slices of a large epoch make room for the next.
  *
  * <pre>
  * copied        they are old enough, and have rows
@@ -77,6 +78,7 @@ public final class DurablePath implements Handover {
 
   private static final int MOST_OPEN_FOR_RUNS = 1 << 16;
   private static final int AGE_IN_A_SHORTAGE = 3;
+  private static final int PAUSE_EPOCHS = 10;
   private static final int LATE_EPOCHS = 4;
   private static final int EPOCHS_OF_GRACE = 5;
 
@@ -85,7 +87,7 @@ public final class DurablePath implements Handover {
 
   private static final long NO_CUT = -1;
 
-  private record Saved(long before, InstanceId end, long handOverAtMs) {}
+  private record Saved(InstanceId before, InstanceId end, long handOverAtMs) {}
 
   private final DurableContext context;
   private final Tables tables;
@@ -111,6 +113,7 @@ public final class DurablePath implements Handover {
   private final Audit audit;
   private final DurableOwner owner;
   private final OwnerPacing pacing;
+  private final StoreBacklog backlog = new StoreBacklog();
 
   private final EventHistory history;
   private final DurableSettler settler;
@@ -120,14 +123,16 @@ public final class DurablePath implements Handover {
   private boolean isHeapShort;
   private long lagEpochs;
   private long firstUnasked = Epochs.FOREVER;
-  private long saved;
+  private InstanceId saved;
   private InstanceId endOfSaved;
-  private long handedOver;
+  private InstanceId handedOver;
   private long lowWatermark;
   private PerNode claims;
   private long stampOfTheCut = NO_CUT;
   private long cutAtMs;
   private int cutsSinceAWholeOne;
+  private long epochsSeen;
+  private long epochSeenAtMs;
   private long closedAtMs = Long.MAX_VALUE;
   private long nowMs;
   private long workDone;
@@ -163,13 +168,13 @@ public final class DurablePath implements Handover {
     owner = new DurableOwner(context, producer, instances, sources, order, failures);
     pacing = new OwnerPacing(producer, failures);
     copier = new Copier(context, pending, intake, owner);
-    recopier = new Recopier(context, producer, owner, copier.next());
+    recopier = new Recopier(context, producer, owner, copier.position());
     salvager = new Salvager(context, producer, instances, intake, owner);
-    audit = new Audit(context, producer, intake, owner);
+    audit = new Audit(context, producer, instances, intake, owner);
     history = new EventHistory(context, ordinary);
     settler = new DurableSettler(context, ordinary.lastingStates(), nonce);
     filters = new FeedFilters(context);
-    saved = copier.next();
+    saved = copier.position();
     handedOver = saved;
     endOfSaved = order.end();
     lowWatermark = order.firstAsked();
@@ -184,13 +189,15 @@ public final class DurablePath implements Handover {
   }
 
   @Override
-  public long before() {
+  public InstanceId before() {
     return handedOver;
   }
 
   @Override
-  public boolean has(long epoch, RulePlan rule) {
-    return epoch < handedOver && intake.takes(epoch, rule.number());
+  public boolean has(long epoch, int entry, int rule) {
+    return (epoch < handedOver.epoch()
+            || (epoch == handedOver.epoch() && entry < handedOver.entry()))
+        && intake.takes(epoch, rule);
   }
 
   @Override
@@ -234,7 +241,7 @@ public final class DurablePath implements Handover {
 
   @Override
   public void countWaits(long epoch, Waits waits) {
-    owner.countWaits(epoch, InstanceId.firstOf(handedOver), waits);
+    owner.countWaits(epoch, handedOver, waits);
   }
 
   /** Takes every batch that is asked of this node, and passes it on to the ordinary settler. */
@@ -287,6 +294,16 @@ public final class DurablePath implements Handover {
     return isCopyingLeft && hasManyToCopy();
   }
 
+  /** Whether only a slower ledger would let the stores keep up: see {@link StoreBacklog}. */
+  public boolean isOutrun() {
+    return backlog.isOutrun(context.journal().next() - pending.firstUndeclared());
+  }
+
+  /** The event types that start lasting instances in the newest epochs. */
+  public Set<Integer> lastingTypes() {
+    return intake.lastingTypesAt(context.journal().next());
+  }
+
   /** Whether it judges nothing until the log has taken its failures. */
   public boolean waitsForTheLog() {
     return pacing.waitsForTheLog();
@@ -315,7 +332,7 @@ public final class DurablePath implements Handover {
     boolean isLeft = false;
     boolean isAllDone = false;
     long reviewAtMs = Long.MAX_VALUE;
-    intake.noteDeclared(Math.min(pending.firstUndeclared(), firstUnasked), nowMs);
+    intake.noteDeclared(Math.min(pending.endOfThePartlyDeclared(), firstUnasked), nowMs);
     long oldEnough = endOfTheOld();
     boolean mayJudge = pacing.mayJudge(nowMs);
     boolean mayDecide = !producer.congested() && !failures.isFull();
@@ -339,7 +356,7 @@ public final class DurablePath implements Handover {
       work +=
           copier.copyUpTo(
               Math.min(Math.min(oldEnough, salvager.next()), recopier.next()), rowsAStep);
-      order.noteCopied(copier.next());
+      order.noteCopied(copier.position());
       work += owner.isConsistent() ? sources.askUpTo(endOfSaved, rowsAStep) : 0;
       work += sources.release(rowsAStep);
       isLeft |= work >= rowsAStep || (mayJudge && owner.hasNews());
@@ -353,35 +370,53 @@ public final class DurablePath implements Handover {
     if (isAllDone) {
       sources.noteAllDone();
     }
-    isCopyingLeft = copier.next() < oldEnough && !copier.isWaiting() && !sources.all().isEmpty();
+    isCopyingLeft = copier.isBefore(oldEnough) && !copier.isWaiting() && !sources.all().isEmpty();
+    backlog.noteTaken(
+        handedOver,
+        isCopyingLeft || (isHeapShort && handedOver.isBefore(copier.position())),
+        nowMs);
+    backlog.review(sources.all(), endOfSaved, nowMs);
     long dueMs =
         Math.min(Math.min(settleAtMs, pacing.dueMs(nowMs)), Math.min(commit(), handOver()));
-    ShelvedSet shelved = producer.shelved();
-    shelved.shelveBefore(
-        Math.min(
-            audit.isOver() ? handedOver : 0, intake.nextChangeAfter(shelved.firstUnexamined())),
-        epoch -> rule -> intake.takes(epoch, rule));
+    shelve();
     return isLeft ? nowMs : Math.min(dueMs, reviewAtMs);
+  }
+
+  private void shelve() {
+    ShelvedSet shelved = producer.shelved();
+    long limit = audit.isOver() ? intake.nextChangeAfter(shelved.firstUnexamined()) : 0;
+    InstanceId end = handedOver.epoch() < limit ? handedOver : InstanceId.firstOf(limit);
+    shelved.shelveBefore(end.epoch(), end.entry(), epoch -> rule -> intake.takes(epoch, rule));
   }
 
   /**
    * A closed node has no later epochs, so its last instances come of age by the clock. In a
-   * shortage, all that are not about to be decided are old enough.
+   * shortage, all that are not about to be decided are old enough, and so are those that keep the
+   * rest of their epoch waiting.
    */
   private long endOfTheOld() {
     closedAtMs = context.journal().closed() ? Math.min(closedAtMs, nowMs) : Long.MAX_VALUE;
+    epochSeenAtMs = epochsSeen < context.journal().next() ? nowMs : epochSeenAtMs;
+    epochsSeen = context.journal().next();
     boolean areAllOld = closedAtMs <= nowMs - ageMs;
     long declared = pending.firstUndeclared();
     long age = context.durability().ageEpochs();
     long lag = Math.clamp(Math.max(lagEpochs, declared - firstUnasked), 0, MOST_AGES_OF_LAG * age);
     long end =
         isHeapShort
-            ? context.journal().next() - Math.min(age, AGE_IN_A_SHORTAGE)
+            ? context.journal().next() - (hasLedgerPaused() ? 0 : Math.min(age, AGE_IN_A_SHORTAGE))
             : endOfTheRun(declared - age - lag);
+    long partly = pending.endOfThePartlyDeclared();
+    end = isHeapShort && partly > declared ? partly : end;
     // No other path has the instances that were put back after a loss, or were in a lost store.
     end = Math.max(end, producer.shelved().lostVerdicts().cut());
     end = Math.max(end, producer.shelved().end());
-    return areAllOld ? declared : Math.min(declared, end);
+    return areAllOld ? partly : Math.min(partly, end);
+  }
+
+  /** Its last epochs then get no older, however long their instances wait for room. */
+  private boolean hasLedgerPaused() {
+    return epochSeenAtMs <= nowMs - (long) PAUSE_EPOCHS * context.epochMs();
   }
 
   /** A batch costs several packets however small it is, so few instances go early, in company. */
@@ -409,9 +444,11 @@ public final class DurablePath implements Handover {
     if (context.durability().isReplicated()) {
       // No other path holds the journals back for what is being copied again.
       oldest =
-          handedOver < shelved.end() ? Math.max(handedOver, shelved.firstEpoch()) : Epochs.FOREVER;
+          handedOver.epoch() < shelved.end()
+              ? Math.max(handedOver.epoch(), shelved.firstEpoch())
+              : Epochs.FOREVER;
     }
-    return salvager.next() == Epochs.FOREVER ? oldest : Math.min(oldest, handedOver);
+    return salvager.next() == Epochs.FOREVER ? oldest : Math.min(oldest, handedOver.epoch());
   }
 
   public long workDone() {
@@ -420,15 +457,14 @@ public final class DurablePath implements Handover {
 
   private long commit() {
     if (sources.all().isEmpty() && !tables.hasUnsaved()) {
-      saved = copier.next(); // Nothing has been copied, so the store need not even be opened.
+      saved = copier.position(); // Nothing has been copied, so the store need not even be opened.
       handedOver = saved;
     }
     boolean wantsCut =
-        !tables.hasCut() && (tables.hasUnsaved() || !sources.areWritten() || saved < copier.next());
+        !tables.hasCut()
+            && (tables.hasUnsaved() || !sources.areWritten() || saved.isBefore(copier.position()));
     boolean isPressing =
-        !tables.hasRoom()
-            || settler.holdsUpAnOwner()
-            || (isHeapShort && saved + AGE_IN_A_SHORTAGE <= copier.next());
+        !tables.hasRoom() || settler.holdsUpAnOwner() || (isHeapShort && isWorthACutInAShortage());
     if (wantsCut && owner.isConsistent() && (nowMs >= cutAtMs || isPressing)) {
       cut();
       wantsCut = false;
@@ -444,16 +480,23 @@ public final class DurablePath implements Handover {
     return wantsCut && cutAtMs > nowMs ? cutAtMs : Long.MAX_VALUE;
   }
 
+  private boolean isWorthACutInAShortage() {
+    long partly = pending.endOfThePartlyDeclared();
+    return saved.epoch() + AGE_IN_A_SHORTAGE <= copier.next()
+        || (partly > pending.firstUndeclared() && !copier.isBefore(partly));
+  }
+
   private void cut() {
-    long copied = copier.next();
+    InstanceId copied = copier.position();
     InstanceId end = order.end();
-    if (!intake.expectsMore(copied)
+    if (!intake.expectsMore(copied.epoch())
         && producer.shelved().openInstances() == 0
         && instances.isEmpty()) {
       sources.rest();
     }
     long oldest =
-        Math.min(copied, Math.min(pending.firstPendingFrom(0), producer.shelved().firstEpoch()));
+        Math.min(
+            copied.epoch(), Math.min(pending.firstPendingFrom(0), producer.shelved().firstEpoch()));
     sources.restOldDivisions(oldest);
     boolean isWhole = ++cutsSinceAWholeOne == CUTS_A_WHOLE_ONE || !mayLeaveRowsOut();
     sources.all().forEach(each -> each.heard().noteCut(isWhole));
@@ -503,7 +546,8 @@ public final class DurablePath implements Handover {
   private long handOver() {
     while (!overlapping.isEmpty()
         && (overlapping.getFirst().handOverAtMs() <= nowMs || isAnswered(overlapping.getFirst()))) {
-      handedOver = Math.max(handedOver, overlapping.remove().before());
+      InstanceId reached = overlapping.remove().before();
+      handedOver = handedOver.isBefore(reached) ? reached : handedOver;
     }
     return overlapping.isEmpty() ? Long.MAX_VALUE : overlapping.getFirst().handOverAtMs();
   }

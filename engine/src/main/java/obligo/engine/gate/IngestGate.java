@@ -25,6 +25,8 @@ public final class IngestGate {
     OWN_TIME,
     /** The hubs or nodes that it asks have the epochs, but are far behind with its questions. */
     PEERS_TIME,
+    /** Lasting instances come faster than they are stored, here or at the nodes that they ask. */
+    STORES,
     /** The settler must take every saved epoch, so these cannot wait in the journal. */
     STATE_KEYS
   }
@@ -74,7 +76,8 @@ public final class IngestGate {
       return Optional.of(Shortage.STATE_KEYS);
     } else if (offset.internal(saved.epoch()) - pressure.workingOn() > MOST_LEAD_EPOCHS
         && fresh.stream().anyMatch(batch -> !batch.events().isEmpty())) {
-      return Optional.of(Shortage.OWN_TIME);
+      boolean isStoring = pressure.instances().shortage() == Shortage.STORES;
+      return Optional.of(isStoring ? Shortage.STORES : Shortage.OWN_TIME);
     } else if (fresh.stream().allMatch(pressure.instances()::admits)) {
       return Optional.empty();
     } else if (refusedForMs(saved, nowMs) < patienceMs(pressure)) {

@@ -309,10 +309,10 @@ public final class LivePath {
   /** Drops the instances that the durable path has taken. */
   public void handOver(Handover durable) {
     for (Slab slab : slabs) {
-      if (slab.epoch < durable.before() && !slab.isOffered) {
-        slab.isOffered = slab.epochOf(slab.size() - 1) < durable.before();
+      if (durable.hasReached(slab.epoch) && !slab.isOffered) {
+        slab.isOffered = slab.epochOf(slab.size() - 1) < durable.before().epoch();
         openIn(slab)
-            .filter(each -> durable.has(slab.epochOf(each), slab.shapes.plan.rule(slab.rule(each))))
+            .filter(each -> durable.has(slab.epochOf(each), slab.entry(each), slab.rule(each)))
             .forEach(each -> slab.leave(each, InstanceState.STORED));
       }
     }

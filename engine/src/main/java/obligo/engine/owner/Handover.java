@@ -6,8 +6,15 @@ import obligo.protocol.InstanceId;
 
 /** Which instances the durable path has taken for good, so that no other path need hold them. */
 public interface Handover {
-  /** It has the instances of earlier epochs, of the rules that it takes. This never goes back. */
-  long before();
+  /**
+   * It has the instances of all earlier entries, of the rules that it takes. This never goes back.
+   */
+  InstanceId before();
+
+  /** Whether it may have instances of this epoch. */
+  default boolean hasReached(long epoch) {
+    return InstanceId.firstOf(epoch).isBefore(before());
+  }
 
   /**
    * Notes the first epoch that has parked instances, which it will then take too, or else FOREVER.
@@ -40,5 +47,5 @@ public interface Handover {
   /** Notes the first epoch with instances that have yet to ask their routers, or else FOREVER. */
   void noteBacklog(long firstEpoch);
 
-  boolean has(long epoch, RulePlan rule);
+  boolean has(long epoch, int entry, int rule);
 }

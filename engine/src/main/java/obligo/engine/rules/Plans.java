@@ -4,10 +4,13 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import obligo.control.Proposal;
 import obligo.language.Abandonments;
@@ -241,5 +244,14 @@ public final class Plans {
   public static boolean searchesAGroup(RulePlan rule) {
     return allLookups(rule)
         .anyMatch(each -> each.place() instanceof Place.Named group && group.members().size() > 1);
+  }
+
+  /** The event types that trigger some of a plan's rules. */
+  public static Set<Integer> typesOf(Plan plan, BitSet rules) {
+    return rules.stream()
+        .mapToObj(rule -> plan.rule(rule).source().trigger())
+        .filter(Trigger.OnEvent.class::isInstance)
+        .map(trigger -> ((Trigger.OnEvent) trigger).type().id())
+        .collect(Collectors.toUnmodifiableSet());
   }
 }

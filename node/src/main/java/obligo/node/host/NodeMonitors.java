@@ -101,6 +101,11 @@ final class NodeMonitors {
       case PEERS_TIME ->
           "the hubs or nodes that it asks are minutes behind with its questions. Give their"
               + " processes more cores";
+      case STORES ->
+          "it has no room for more instances of long rules, which come faster than they are stored,"
+              + " here or at the nodes that they ask. Give those faster disks or more cores; split"
+              + " the service into several nodes; or "
+              + HOW_TO_ABANDON;
       case STATE_KEYS ->
           ("it has no room for more keys of its states: over %d are set. Turn keys off; send an empty"
                   + " epoch with \"restate\"; or restart its processes with a larger -Xmx")

@@ -106,6 +106,24 @@ class DrainingTest {
     assertThat(cluster.verdictsOf("long")).hasSize(100).containsOnly(Verdict.MET);
   }
 
+  /** The store takes those of a long rule, so they need not wait for their turns. */
+  @Test
+  void thoseOfALongRuleGetThemWithinSeconds() {
+    var cluster = new SmallCluster(List.of("a", "s"), RULE, Budget.DEFAULT);
+    cluster.failOver(A, Budget.forHeap(4 << 20));
+    cluster.idle(10, A, S);
+    for (int epoch = 0; epoch < 3; epoch++) {
+      long first = epoch * 3_000L;
+      cluster.seal(A, SmallCluster.events(REQ, 3_000, i -> first + i));
+    }
+    cluster.idle(2, S);
+    cluster.seal(S, SmallCluster.events(ACK, 100, i -> 8_999 - i));
+
+    cluster.virtual.runFor(5_000);
+
+    assertThat(cluster.verdictsOf("long")).hasSize(100).containsOnly(Verdict.MET);
+  }
+
   /** They leave epochs partly opened, as large epochs do with steps of the usual length. */
   private static Budget withShortSteps(long heapMib) {
     return new Budget(heapMib << 20, 2_000);

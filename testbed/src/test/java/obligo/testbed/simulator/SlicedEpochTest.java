@@ -11,11 +11,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import obligo.backtest.Budget;
 import obligo.engine.heap.HeapShare;
-import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Verdict;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * An epoch that starts far more instances than its node's heap holds gets all its verdicts. Ingest
@@ -115,9 +116,8 @@ class SlicedEpochTest {
     assertThat(cluster.verdictsOf("open19")).containsOnly(Verdict.MET);
   }
 
-  /** Only a whole epoch can leave the heap, and this one's slices never all fit there. */
+  /** Its slices never all fit in the heap. */
   @Test
-  @KnownBug(value = "large epoch", fails = "actual: .. to contain exactly")
   void oneWithTooManyDistantDeadlinesHoldsUpNoLaterEpoch() {
     SmallCluster cluster =
         withALargeEpoch(
@@ -130,7 +130,6 @@ class SlicedEpochTest {
 
   /** Both epochs are postponed. The first is resumed in part, and none of that ever ends. */
   @Test
-  @KnownBug(value = "U11", fails = "expected: 5000 but")
   void aPostponedEpochDoesNotWaitForAnEarlierOneThatHasTooManyOpen() {
     SmallCluster cluster =
         withALargeEpoch(copies(20, "open", "on r: req at a expect eventually req(k == r.k) at s"));
@@ -140,6 +139,34 @@ class SlicedEpochTest {
     cluster.idle(3_000, 0, 1);
 
     assertThat(cluster.verdictsOf("open19").size()).isEqualTo(EVENTS);
+  }
+
+  /** Each instance has a step, which is made while its epoch is stored in part. */
+  @ParameterizedTest
+  @ValueSource(strings = {"[0,864000]", ""})
+  void successorsGoOnFromThePartThatIsStored(String window) {
+    String chain =
+        "on r: req at a expect some%s c: ack(k == r.k) at s then eventually%s req(k == c.k) at s";
+    int count = 800;
+    String rules = LATER + copies(20, "chain", chain.formatted(window, window));
+    var cluster = new SmallCluster(List.of("a", "s"), rules, Budget.forHeap(HEAP / 8));
+    cluster.seal(0, events(REQ, count, i -> i));
+    cluster.seal(0, events(ACK, 1, _ -> 0));
+    cluster.seal(1, events(ACK, count, i -> i));
+    for (int restarts = 0; restarts < 12; restarts++) {
+      cluster.idle(3 + restarts, 0, 1);
+      cluster.restartAll();
+    }
+    cluster.idle(300, 0, 1);
+    assertThat(cluster.verdictsOf("later")).containsExactly(Verdict.MET);
+    assertThat(cluster.verdicts()).isEqualTo(1);
+
+    cluster.seal(1, events(REQ, count / 2, i -> 2 * i));
+    cluster.idle(300, 0, 1);
+
+    assertThat(cluster.verdictsOf("chain7")).hasSize(count / 2).containsOnly(Verdict.MET);
+    assertThat(cluster.verdicts()).isEqualTo(1 + 20 * count / 2);
+    assertThat(cluster.monitor(0).status().openInstances()).isEqualTo(20 * count / 2);
   }
 
   @Test

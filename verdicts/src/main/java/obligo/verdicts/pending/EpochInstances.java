@@ -23,7 +23,7 @@ public final class EpochInstances {
   public static final int MAX_ENTRIES = 1 << 24;
 
   /** With those that are added when it is resumed. */
-  static final int MAX_SIZE = 2 * MAX_ENTRIES;
+  public static final int MAX_SIZE = 2 * MAX_ENTRIES;
 
   static final int MAX_INSTANCES = 1 << 30;
 
@@ -97,9 +97,12 @@ public final class EpochInstances {
     return all.rules()[all.firstRule()[entry] + Objects.checkIndex(slot, all.slots(entry))];
   }
 
-  /** Negative if the open entry lacks this rule. */
+  /** Negative if there is no such entry, or if it is open and lacks this rule. */
   public int slotOf(int entry, int rule) {
     Entries all = entries();
+    if (entry >= all.size()) {
+      return -1;
+    }
     int first = all.firstRule()[entry];
     return Arrays.binarySearch(all.rules(), first, first + all.slots(entry), rule) - first;
   }
@@ -151,6 +154,16 @@ public final class EpochInstances {
     return entries().instances();
   }
 
+  /** The same entries, after so many that are closed. It is not changed. */
+  EpochInstances behind(int closed) {
+    if (closed == 0) {
+      return this;
+    }
+    var none = new EpochInstances(key, epoch, new int[closed], new int[0], new int[closed + 1]);
+    none.openEntries = 0;
+    return new EpochInstances(none, this);
+  }
+
   /** Adds the entries of its epoch's next slice. It must be in no pending set meanwhile. */
   void append(EpochInstances slice) {
     join(this, slice);
@@ -194,6 +207,16 @@ public final class EpochInstances {
 
   int openInstances() {
     return compacted != null ? compacted.openInstances() : Bits.count(open());
+  }
+
+  /** How many instances are open in the entries before this one. */
+  public int openInstancesBefore(int entry) {
+    int end = firstInstance(Math.min(entry, size()));
+    int count = 0;
+    for (int from = 0; from < end; from += Long.SIZE) {
+      count += Long.bitCount(Bits.read(open(), from, end));
+    }
+    return count;
   }
 
   boolean isCompacted() {

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.IntConsumer;
 import java.util.function.ObjLongConsumer;
@@ -50,6 +51,11 @@ public final class PendingInstances {
 
   /** The same by hash. A record looks up dozens, and the list's nodes are seldom in the cache. */
   private final Long2ObjectMap<EpochInstances> pendingByKey = new Long2ObjectOpenHashMap<>();
+
+  /**
+   * By epoch, how many entries are {@linkplain #reserveEntries reserved}. Only an owner has any.
+   */
+  private final NavigableMap<Long, Integer> reserved = new TreeMap<>();
 
   private final UnreportedChanges changes = new UnreportedChanges();
   private final EpochInstances.Builder nextEpochInstances = new EpochInstances.Builder();
@@ -107,6 +113,26 @@ public final class PendingInstances {
   /** The first epoch that may have instances which are not declared. */
   public long firstUndeclared() {
     return Math.min(firstIncomplete(), postponed.first());
+  }
+
+  /** The epoch after {@link #firstUndeclared} if a part of that is declared, and otherwise that. */
+  public long endOfThePartlyDeclared() {
+    return Math.min(firstUndeclared() + 1, next);
+  }
+
+  /**
+   * Sees to it that no later slice of an epoch gets an entry below this number. An epoch with
+   * nothing open forgets its entries, but the store and the shelf may still know instances by them.
+   */
+  public void reserveEntries(long epoch, int count) {
+    reserved.headMap(firstUndeclared()).clear();
+    if (count > 0 && !hasDeclaredAll(epoch)) {
+      reserved.merge(epoch, count, Math::max);
+    }
+  }
+
+  public int reservedEntries(long epoch) {
+    return reserved.isEmpty() ? 0 : reserved.getOrDefault(epoch, 0);
   }
 
   /** How many instances of an epoch are open. Its next slice is copied together with them. */
@@ -566,11 +592,13 @@ public final class PendingInstances {
   }
 
   /** What a reader of a record makes of new entries. It does not change the pending set. */
-  public Report.Declaration declarationOf(EpochInstances slice) {
+  public Report.Declaration declarationOf(EpochInstances slice, int skipped) {
     EpochInstances earlier = unpack(slice.key());
+    EpochInstances added = slice.behind(skipped);
     return earlier == null
-        ? new Report.Declaration(slice, 0, IntList.of())
-        : new Report.Declaration(new EpochInstances(earlier, slice), earlier.size(), IntList.of());
+        ? new Report.Declaration(added, skipped, skipped, IntList.of())
+        : new Report.Declaration(
+            new EpochInstances(earlier, added), earlier.size() + skipped, skipped, IntList.of());
   }
 
   /** See {@link EpochInstances#key}. */
@@ -726,16 +754,17 @@ public final class PendingInstances {
     if (builder.isEmpty()) {
       return null;
     }
-    EpochInstances slice = builder.build(key, epochOf(key));
     EpochInstances earlier = withdraw(key);
+    int size = earlier == null ? 0 : earlier.size();
+    int skipped = Math.max(0, reservedEntries(key) - size);
+    EpochInstances slice = builder.build(key, epochOf(key)).behind(skipped);
     EpochInstances epochInstances = earlier == null ? slice : earlier;
-    int firstEntry = earlier == null ? 0 : earlier.size();
     if (earlier != null) {
       earlier.append(slice);
     }
     file(epochInstances);
     declaredBytes += PendingWeight.of(epochInstances.entries());
-    changes.declared(new Report.Declaration(epochInstances, firstEntry, classIds));
+    changes.declared(new Report.Declaration(epochInstances, size + skipped, skipped, classIds));
     return epochInstances;
   }
 

@@ -29,8 +29,11 @@ public record Report(
    * A new pending epoch, or one that has gained a slice.
    *
    * @param firstEntry the first of its entries that is new
+   * @param skipped so many entries just before that were added closed, since their numbers are
+   *     {@linkplain PendingInstances#reserveEntries reserved}
    * @param classIds for each new entry of a node, the event's type and then its predicate class in
    *     each dimension
    */
-  public record Declaration(EpochInstances epochInstances, int firstEntry, IntList classIds) {}
+  public record Declaration(
+      EpochInstances epochInstances, int firstEntry, int skipped, IntList classIds) {}
 }

@@ -30,8 +30,9 @@ import org.jspecify.annotations.Nullable;
  * order.
  *
  * <pre>
- * record   = epochs-declared [0] version started rest-from selection count declared...
- *            count decided... [former] checkpoint check         the 0 says that it has former
+ * record   = epochs-declared [0] version started rest-from skip... selection count
+ *            declared... count decided... [former] checkpoint check    the 0 says that it has former
+ * skip     = 3 epoch entries                                   closed ones, before its new ones
  * selection = 0 | 1 | 2 epoch epochs rest-from                 all, postponed or resumed
  * declared = epoch {@link EntryCodec entries}                  a hub's entry is implied
  * decided  = epoch {@link DecisionCodec decisions} {@link FailureCodec failures}
@@ -46,6 +47,9 @@ public final class RecordCodec {
   private static final int INT_BITS = Integer.SIZE - 1;
   private static final int MAX_CHECKPOINT_BYTES = 1 << 28;
   private static final int MAX_EPOCHS = 1 << 20;
+
+  /** It stands where the kind of a selection would. */
+  private static final int SKIP = 3;
 
   /** The one refusal that is no fault: its owner had not heard of a change of rules in time. */
   public static final class OutdatedRules extends BadInput {
@@ -106,7 +110,15 @@ public final class RecordCodec {
     long incomplete = firstIncomplete();
     hasFormer = !report.ofFormerRules().isEmpty();
     head(coder, report.next(), report.restFrom(), report.started());
-    long from = firstDeclarable(selection(coder, report.selection()), incomplete);
+    for (Report.Declaration declaration : report.declared()) {
+      if (declaration.skipped() > 0) {
+        kind(coder, SKIP);
+        count(coder, Count.RESUMED, next, declaration.epochInstances().key());
+        count(coder, Count.RESUMED, EpochInstances.MAX_SIZE, declaration.skipped());
+      }
+    }
+    int kind = kind(coder, kindOf(report.selection()));
+    long from = firstDeclarable(selection(coder, kind, report.selection()), incomplete);
     count(coder, Count.DECLARED, MAX_EPOCHS, report.declared().size());
     for (Report.Declaration declaration : report.declared()) {
       long key = declaredKey(coder, from, declaration.epochInstances().key());
@@ -136,14 +148,21 @@ public final class RecordCodec {
     Coder coder = Coder.reader(record);
     long incomplete = firstIncomplete();
     int started = head(coder, next, 0, 0);
-    Selection selection = selection(coder, new Selection.All());
+    Map<Long, Integer> skipped = new HashMap<>();
+    int kind = kind(coder, 0);
+    for (; kind == SKIP; kind = kind(coder, 0)) {
+      long epoch = count(coder, Count.RESUMED, next, 0);
+      skipped.put(epoch, (int) count(coder, Count.RESUMED, EpochInstances.MAX_SIZE, 0));
+    }
+    Selection selection = selection(coder, kind, new Selection.All());
     long from = firstDeclarable(selection, incomplete);
     List<Report.Declaration> declared = new ArrayList<>();
     Map<Long, EpochInstances> fresh = new HashMap<>();
     for (long left = count(coder, Count.DECLARED, MAX_EPOCHS, 0); left > 0; left--) {
       long key = declaredKey(coder, from, 0);
       from = Math.max(from, key + 1);
-      declared.add(pending.declarationOf(readEpoch(coder, key, selection)));
+      declared.add(
+          pending.declarationOf(readEpoch(coder, key, selection), skipped.getOrDefault(key, 0)));
       fresh.put(key, declared.getLast().epochInstances());
     }
     List<Decisions> decided = new ArrayList<>();
@@ -229,9 +248,12 @@ public final class RecordCodec {
     return coded;
   }
 
-  private Selection selection(Coder coder, Selection given) {
+  private int kind(Coder coder, int given) {
+    return pending.isHub() ? 0 : (int) count(coder, Count.SELECTION, SKIP, given);
+  }
+
+  private Selection selection(Coder coder, int kind, Selection given) {
     var resumed = given instanceof Selection.Resumed some ? some : new Selection.Resumed(0, 0, 0);
-    int kind = pending.isHub() ? 0 : (int) count(coder, Count.SELECTION, 2, kindOf(given));
     if (kind < 2) {
       return kind == 0 ? new Selection.All() : new Selection.Postponed();
     }

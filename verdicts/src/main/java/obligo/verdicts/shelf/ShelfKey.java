@@ -17,6 +17,10 @@ public record ShelfKey(long epoch, int entry, int rule) implements Comparable<Sh
     return one.isBefore(other) ? other : one;
   }
 
+  public static ShelfKey min(ShelfKey one, ShelfKey other) {
+    return one.isBefore(other) ? one : other;
+  }
+
   public static ShelfKey read(ByteReader in) {
     return new ShelfKey(in.readAtMost(Epochs.FOREVER), in.readInt(), in.readInt());
   }

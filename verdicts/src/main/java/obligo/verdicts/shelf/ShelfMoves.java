@@ -15,10 +15,10 @@ public final class ShelfMoves {
   private ShelfMoves() {}
 
   /**
-   * The first instances of the chosen rules from a key on, and before an epoch that {@link #limit}
+   * The first instances of the chosen rules from a key on, and before one that {@link #limit}
    * allows. It may have none. It does not change the pending set.
    */
-  static Move plan(PendingInstances pending, ShelfKey from, long end, IntPredicate chosen) {
+  static Move plan(PendingInstances pending, ShelfKey from, ShelfKey end, IntPredicate chosen) {
     InstanceList instances = collect(pending, from, end, chosen, Move.MOST_INSTANCES);
     var rules = new BitSet();
     for (int place = 0; place < instances.size(); place++) {
@@ -50,20 +50,22 @@ public final class ShelfMoves {
     }
   }
 
-  /** The first epoch that has another version than a key, or may yet gain instances. */
-  static long limit(PendingInstances pending, ShelfKey from) {
-    return Math.min(pending.firstUndeclared(), pending.endOfVersionAt(from.epoch()));
+  /** The first key that has another version than this one, or that new instances may precede. */
+  static ShelfKey limit(PendingInstances pending, ShelfKey from) {
+    return ShelfKey.firstOf(
+        Math.min(pending.endOfThePartlyDeclared(), pending.endOfVersionAt(from.epoch())));
   }
 
   private static InstanceList collect(
-      PendingInstances pending, ShelfKey from, long end, IntPredicate chosen, int most) {
+      PendingInstances pending, ShelfKey from, ShelfKey end, IntPredicate chosen, int most) {
     var found = new InstanceList();
     for (long epoch = pending.firstPendingFrom(from.epoch());
-        epoch < end && found.size() < most;
+        ShelfKey.firstOf(epoch).isBefore(end) && found.size() < most;
         epoch = pending.firstPendingFrom(epoch + 1)) {
       EpochInstances open = Objects.requireNonNull(pending.epochInstances(epoch));
       int entry = epoch == from.epoch() ? from.entry() : 0;
-      for (; entry < open.size() && found.size() < most; entry++) {
+      int entries = epoch == end.epoch() ? Math.min(open.size(), end.entry()) : open.size();
+      for (; entry < entries && found.size() < most; entry++) {
         for (int slot = 0; slot < open.slots(entry) && found.size() < most; slot++) {
           int rule = open.rule(entry, slot);
           if (open.isOpen(entry, slot)

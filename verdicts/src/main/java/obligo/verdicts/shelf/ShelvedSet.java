@@ -29,7 +29,7 @@ public final class ShelvedSet {
   private final PendingInstances pending;
   private final List<Decision> unreported = new ArrayList<>();
   private LongFunction<IntPredicate> chosen = _ -> _ -> false;
-  private long wantedEnd;
+  private ShelfKey wantedEnd = ShelfKey.FIRST;
 
   /** There was nothing to move from {@link #end} up to this key. */
   private ShelfKey examined = ShelfKey.FIRST;
@@ -52,6 +52,9 @@ public final class ShelvedSet {
   public void load(ByteReader in) {
     end = ShelfKey.read(in);
     examined = end;
+    if (end() > end.epoch()) {
+      pending.reserveEntries(end.epoch(), end.entry() + 1);
+    }
     open = in.readVarint();
     standing = new ShelfStanding(ShelfKey.read(in), in.readVarint());
     lostVerdicts = LostVerdicts.read(in);
@@ -108,7 +111,13 @@ public final class ShelvedSet {
    * @param rulesAt says which rules to move, by their numbers in the version of an epoch
    */
   public void shelveBefore(long epoch, LongFunction<IntPredicate> rulesAt) {
-    wantedEnd = epoch;
+    shelveBefore(epoch, 0, rulesAt);
+  }
+
+  /** The same with that epoch's entries before this one, which no later slice will then have. */
+  public void shelveBefore(long epoch, int entry, LongFunction<IntPredicate> rulesAt) {
+    pending.reserveEntries(epoch, entry);
+    wantedEnd = new ShelfKey(epoch, entry, 0);
     chosen = rulesAt;
   }
 
@@ -148,12 +157,16 @@ public final class ShelvedSet {
       reports.accept(new ShelfReport(null, List.copyOf(unreported.subList(from, to))));
     }
     unreported.clear();
-    long wanted = Math.min(wantedEnd, pending.firstUndeclared());
-    for (int left = MOST_MOVES_A_CUT; left > 0 && examined.epoch() < wanted; left--) {
-      long limit = Math.min(wanted, ShelfMoves.limit(pending, examined));
+    long undeclared = pending.firstUndeclared();
+    ShelfKey wanted =
+        wantedEnd.epoch() < pending.endOfThePartlyDeclared()
+            ? wantedEnd
+            : ShelfKey.firstOf(undeclared);
+    for (int left = MOST_MOVES_A_CUT; left > 0 && examined.isBefore(wanted); left--) {
+      ShelfKey limit = ShelfKey.min(wanted, ShelfMoves.limit(pending, examined));
       Move move = ShelfMoves.plan(pending, examined, limit, chosen.apply(examined.epoch()));
       int moved = move.instances().size();
-      examined = moved < Move.MOST_INSTANCES ? ShelfKey.firstOf(limit) : move.end();
+      examined = moved < Move.MOST_INSTANCES ? limit : move.end();
       if (moved > 0) {
         ShelfMoves.make(move, pending);
         end = move.end();

@@ -4,11 +4,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import obligo.engine.CannotResume;
 import obligo.engine.durable.rows.DurableContext;
-import obligo.engine.durable.rows.InstanceKeys;
 import obligo.engine.durable.rows.Progress;
 import obligo.language.Abandonments;
 import obligo.protocol.InstanceId;
-import obligo.state.Table;
 import obligo.verdicts.VerdictProducer;
 import obligo.verdicts.pending.EpochInstances;
 import obligo.verdicts.pending.PendingInstances;
@@ -32,7 +30,8 @@ public final class Audit {
   private final PendingInstances pending;
   private final Intake intake;
   private final DurableOwner owner;
-  private final long copied;
+  private final InstanceTable instances;
+  private final InstanceId copied;
   private final Set<String> rulesWithoutRows = new TreeSet<>();
   private Stage stage = Stage.OVER;
   private long nextEpoch;
@@ -40,7 +39,12 @@ public final class Audit {
   private ShelfKey nextShelved = ShelfKey.FIRST;
 
   public Audit(
-      DurableContext context, VerdictProducer producer, Intake intake, DurableOwner owner) {
+      DurableContext context,
+      VerdictProducer producer,
+      InstanceTable instances,
+      Intake intake,
+      DurableOwner owner) {
+    this.instances = instances;
     this.context = context;
     this.producer = producer;
     this.intake = intake;
@@ -50,9 +54,14 @@ public final class Audit {
     // An earlier release's store has no count, and so vouches for none of them.
     long[] counted = {0};
     Progress.OPEN.forEach(context.tables(), (in, _) -> counted[0] = in.readVarint());
-    if (copied > 0 && (pending.firstUndeclared() < copied || openBefore(copied) > counted[0])) {
+    if (InstanceId.firstOf(0).isBefore(copied)
+        && (isAheadOfTheLog() || openBefore(copied) > counted[0])) {
       stage = Stage.PENDING;
     }
+  }
+
+  private boolean isAheadOfTheLog() {
+    return pending.firstUndeclared() < copied.epoch();
   }
 
   /** Until then no stored instance may be judged, and none may be shelved. */
@@ -60,27 +69,28 @@ public final class Audit {
     return stage == Stage.OVER;
   }
 
-  /** Comes just before a cut, which has the instances before this epoch. */
-  public void write(long end) {
+  /** Comes just before a cut, which has the instances before this one. */
+  public void write(InstanceId end) {
     if (isOver()) {
       Progress.OPEN.put(context.tables(), 0, out -> out.writeVarint(openBefore(end)));
     }
   }
 
-  private long openBefore(long end) {
+  private long openBefore(InstanceId end) {
     long open = producer.shelved().openInstances();
     for (long epoch = pending.firstPendingFrom(0);
-        epoch < end;
+        epoch < end.epoch();
         epoch = pending.firstPendingFrom(epoch + 1)) {
       open += pending.openInstances(epoch);
     }
-    return open;
+    EpochInstances last = end.entry() > 0 ? pending.epochInstances(end.epoch()) : null;
+    return open + (last == null ? 0 : last.openInstancesBefore(end.entry()));
   }
 
   /** Returns the work done. Throws {@link CannotResume} at its end, if a row is missing. */
   public int step(int budget) {
     return switch (stage) {
-      case PENDING -> pending.firstUndeclared() < copied ? 0 : checkPending(budget);
+      case PENDING -> isAheadOfTheLog() ? 0 : checkPending(budget);
       case SHELVED -> checkShelved();
       case OVER -> 0;
     };
@@ -88,7 +98,7 @@ public final class Audit {
 
   private int checkPending(int budget) {
     int work = 0;
-    for (; work < budget && nextEpoch < copied; work++) {
+    for (; work < budget && isCopied(nextEpoch, nextEntry); work++) {
       EpochInstances open = pending.epochInstances(nextEpoch);
       if (open == null || nextEntry >= open.size()) {
         nextEpoch = pending.firstPendingFrom(nextEpoch + 1);
@@ -97,12 +107,14 @@ public final class Audit {
       }
       for (int slot = 0; open.isOpen(nextEntry) && slot < open.slots(nextEntry); slot++) {
         if (open.isOpen(nextEntry, slot) && intake.takes(nextEpoch, open.rule(nextEntry, slot))) {
-          check(new InstanceId(nextEpoch, nextEntry, open.rule(nextEntry, slot)));
+          check(
+              new InstanceId(nextEpoch, nextEntry, open.rule(nextEntry, slot)),
+              open.index(nextEntry));
         }
       }
       nextEntry++;
     }
-    if (nextEpoch < copied) {
+    if (isCopied(nextEpoch, nextEntry)) {
       return work;
     }
     stage = Stage.SHELVED;
@@ -117,11 +129,11 @@ public final class Audit {
     for (int place = 0; place < page.size(); place++) {
       ShelfKey key = page.key(place);
       nextShelved = key.next();
-      if (key.epoch() < copied) {
-        check(new InstanceId(key.epoch(), key.entry(), key.rule()));
+      if (isCopied(key.epoch(), key.entry())) {
+        check(new InstanceId(key.epoch(), key.entry(), key.rule()), page.index(place));
       }
     }
-    if (page.size() > 0 && nextShelved.epoch() < copied) {
+    if (page.size() > 0 && isCopied(nextShelved.epoch(), nextShelved.entry())) {
       var _ = producer.shelvedFrom(nextShelved);
     } else if (rulesWithoutRows.isEmpty()) {
       stage = Stage.OVER;
@@ -131,8 +143,14 @@ public final class Audit {
     return page.size();
   }
 
-  private void check(InstanceId id) {
-    if (context.tables().get(Table.INSTANCES, InstanceKeys.of(id)) != null) {
+  private boolean isCopied(long epoch, int entry) {
+    return new InstanceId(epoch, entry, 0).isBefore(copied);
+  }
+
+  /** An epoch that is declared again in other slices may give an entry to another event. */
+  private void check(InstanceId id, int index) {
+    StoredInstance row = instances.get(id);
+    if (row != null && row.index == index) {
       return;
     }
     int version = context.plans().rulebook().inForceAt(id.epoch()).number();

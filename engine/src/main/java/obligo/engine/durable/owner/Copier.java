@@ -17,8 +17,8 @@ import obligo.verdicts.pending.PendingInstances;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the open instances that the {@link Intake} chooses to the store, epoch by epoch, from the
- * journal.
+ * Copies the open instances that the {@link Intake} chooses to the store, entry by entry, from the
+ * journal. The last epoch may be one that has yet to gain slices.
  */
 public final class Copier {
   private final DurableContext context;
@@ -38,13 +38,18 @@ public final class Copier {
     this.pending = pending;
     this.intake = intake;
     firstOwnEpoch = pending.next();
-    next = saved(context.tables());
+    InstanceId position = saved(context.tables());
+    next = position.epoch();
+    nextEntry = position.entry();
+    pending.reserveEntries(next, nextEntry);
   }
 
   /** Where a successor goes on. */
-  static long saved(Tables tables) {
-    long[] next = {0};
-    Progress.COPIED.forEach(tables, (in, _) -> next[0] = in.readVarint());
+  static InstanceId saved(Tables tables) {
+    InstanceId[] next = {InstanceId.firstOf(0)};
+    Progress.COPIED.forEach(
+        tables,
+        (in, _) -> next[0] = new InstanceId(in.readVarint(), in.hasMore() ? in.readInt() : 0, 0));
     return next[0];
   }
 
@@ -53,16 +58,41 @@ public final class Copier {
     return next;
   }
 
+  /** The instances of all earlier entries have been copied. */
+  public InstanceId position() {
+    return new InstanceId(next, nextEntry, 0);
+  }
+
+  /** Whether an epoch before this one has declared instances that it has yet to come to. */
+  public boolean isBefore(long end) {
+    if (next >= end || next < pending.firstUndeclared()) {
+      return next < end;
+    }
+    EpochInstances open = intake.takesAny(next) ? pending.epochInstances(next) : null;
+    return open != null && nextEntry < open.size();
+  }
+
   /** Whether it has stopped for instances that may yet be decided without it. */
   public boolean isWaiting() {
     return isWaiting;
   }
 
   public void write() {
-    Progress.COPIED.put(context.tables(), 0, out -> out.writeVarint(next));
+    Progress.COPIED.put(
+        context.tables(),
+        0,
+        out -> {
+          out.writeVarint(next);
+          if (nextEntry > 0) {
+            out.writeVarint(nextEntry);
+          }
+        });
   }
 
-  /** Copies some of the epochs before this one, and returns the work done. */
+  /**
+   * Copies some of the epochs before this one, and returns the work done. It is an error if that is
+   * beyond {@link PendingInstances#endOfThePartlyDeclared}.
+   */
   public int copyUpTo(long end, int budget) {
     int work = 0;
     isWaiting = false;
@@ -75,11 +105,17 @@ public final class Copier {
       if (open != null && next >= context.journal().next() && !context.journal().closed()) {
         break; // The journal was lost, and its ledger has yet to send this epoch again.
       } else if (open != null && nextEntry < open.size()) {
+        pending.reserveEntries(next, open.size());
         work += open.isOpen(nextEntry) ? copy(open, nextEntry) : 0;
         nextEntry++;
+      } else if (next >= pending.firstUndeclared()) {
+        // The store may have been given shelved instances again, which have left the pending set.
+        nextEntry = Math.max(nextEntry, pending.reservedEntries(next));
+        break;
       } else {
         work += open == null ? 0 : 1;
-        next = Math.min(end, pending.firstPendingFrom(next + 1));
+        next =
+            Math.min(Math.min(end, pending.firstUndeclared()), pending.firstPendingFrom(next + 1));
         nextEntry = 0;
         saved = null;
       }

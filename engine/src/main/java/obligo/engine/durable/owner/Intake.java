@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import obligo.engine.durable.rows.Durability;
 import obligo.engine.durable.rows.DurableContext;
@@ -59,7 +60,7 @@ public final class Intake {
         });
     if (fromEpochs.isEmpty()) {
       fromEpochs.put(0L, Breadth.PLAIN);
-      fromEpochs.put(Copier.saved(context.tables()), Breadth.LASTING);
+      fromEpochs.put(Copier.saved(context.tables()).epoch(), Breadth.LASTING);
     }
   }
 
@@ -84,6 +85,10 @@ public final class Intake {
     return lasting.isAnyLastingAt(epoch)
         || lasting.isAnyLastingAt(Epochs.MAX)
         || firstParked < Epochs.FOREVER;
+  }
+
+  public Set<Integer> lastingTypesAt(long epoch) {
+    return lasting.typesAt(epoch);
   }
 
   /** The first later epoch in which it takes other rules of the same version. */

@@ -38,10 +38,10 @@ record Recall(DurableContext context, InstanceTable instances, AskedSources sour
   private int entryOf(long epoch, int index) {
     for (long low = 0, high = index; low <= high; ) {
       long middle = (low + high) / 2;
-      List<StoredInstance> next =
-          instances
-              .scan(new InstanceId(epoch, (int) middle, 0), StepOrder.afterInstancesOf(epoch), 1)
-              .rows();
+      List<StoredInstance> next = firstFrom(epoch, (int) middle);
+      while (!next.isEmpty() && next.getFirst().step != null) {
+        next = firstFrom(epoch, next.getFirst().id.entry() + 1);
+      }
       if (next.isEmpty() || next.getFirst().index > index) {
         high = middle - 1;
       } else if (next.getFirst().index < index) {
@@ -51,6 +51,12 @@ record Recall(DurableContext context, InstanceTable instances, AskedSources sour
       }
     }
     return -1;
+  }
+
+  private List<StoredInstance> firstFrom(long epoch, int entry) {
+    return instances
+        .scan(new InstanceId(epoch, entry, 0), StepOrder.afterInstancesOf(epoch), 1)
+        .rows();
   }
 
   private static Recollection.Answered answerOf(

@@ -34,16 +34,19 @@ public final class Recopier {
   private long epochRead = -1;
   private Batch saved = NOTHING;
 
-  /** The store has the open instances of the epochs before {@code copied}. */
+  /** The store has the open instances before {@code copied}. */
   public Recopier(
-      DurableContext context, VerdictProducer producer, DurableOwner owner, long copied) {
+      DurableContext context, VerdictProducer producer, DurableOwner owner, InstanceId copied) {
     journal = context.journal();
     inherited = context.plans().inherited();
     tables = context.tables();
     this.producer = producer;
     this.owner = owner;
-    long first = Math.max(copied, producer.shelved().firstEpoch());
-    next = ShelfKey.firstOf(first < producer.shelved().end() ? first : Epochs.FOREVER);
+    ShelfKey first =
+        ShelfKey.max(
+            new ShelfKey(copied.epoch(), copied.entry(), 0),
+            ShelfKey.firstOf(producer.shelved().firstEpoch()));
+    next = first.isBefore(producer.shelved().nextKey()) ? first : ShelfKey.firstOf(Epochs.FOREVER);
   }
 
   /** The first epoch of which the store may lack a shelved instance, or {@link Epochs#FOREVER}. */

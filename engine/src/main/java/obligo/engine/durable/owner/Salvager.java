@@ -73,7 +73,7 @@ public final class Salvager {
     this.intake = intake;
     this.owner = owner;
     cut = shelved.lostVerdicts().cut();
-    copied = Math.min(cut, Copier.saved(tables));
+    copied = Math.min(cut, Copier.saved(tables).epoch());
     plans = context.plans();
     readThrough = shelved.lostVerdicts().readThrough();
     shortOnesFrom = readThrough - 2 * context.durability().ageEpochs();

@@ -25,7 +25,7 @@ import obligo.protocol.InstanceId;
  * Gives new steps their places in the order of instances, and their floors.
  *
  * <p>A cursor includes all rows before some id, and a step is new though its instance is old. So it
- * sorts after the instances of the last epoch that has been copied whole, and before the next.
+ * sorts after the instances that have been copied, and before the others.
  *
  * <p>A step may read days that the journals have dropped, but only what lies near the match that
  * calls for it can matter. So it asks from its <b>floor</b> on: the {@link StepReach} before the
@@ -34,6 +34,9 @@ import obligo.protocol.InstanceId;
 public final class StepOrder {
   /** No instance has this entry. */
   private static final int ENTRY = Integer.MAX_VALUE;
+
+  /** Nor this rule or a later one, which the steps have that follow an entry within an epoch. */
+  private static final int FIRST_RULE = 1 << 30;
 
   private final DurableContext context;
 
@@ -73,7 +76,7 @@ public final class StepOrder {
   }
 
   static boolean isStep(InstanceId id) {
-    return id.entry() == ENTRY;
+    return id.entry() == ENTRY || id.rule() >= FIRST_RULE;
   }
 
   /** Sorts after an epoch's instances, and at or before the steps that follow them. */
@@ -81,10 +84,14 @@ public final class StepOrder {
     return new InstanceId(epoch, ENTRY, 0);
   }
 
-  /** Notes that all epochs before this one have been copied whole. */
-  public void noteCopied(long end) {
-    if (end > 0 && next.isBefore(afterInstancesOf(end - 1))) {
-      next = afterInstancesOf(end - 1);
+  /** Notes that all entries before this one have been copied. */
+  public void noteCopied(InstanceId end) {
+    InstanceId after =
+        end.entry() > 0
+            ? new InstanceId(end.epoch(), end.entry() - 1, FIRST_RULE)
+            : afterInstancesOf(end.epoch() - 1);
+    if (next.isBefore(after)) {
+      next = after;
     }
   }
 

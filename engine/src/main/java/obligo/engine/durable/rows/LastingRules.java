@@ -3,6 +3,7 @@ package obligo.engine.durable.rows;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
+import java.util.Set;
 import obligo.engine.rules.Plans;
 import obligo.planner.RulePlan;
 
@@ -12,6 +13,7 @@ public final class LastingRules {
   private final Plans plans;
   private final long ageEpochs;
   private final Int2ObjectMap<BitSet> byVersion = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<Set<Integer>> typesByVersion = new Int2ObjectOpenHashMap<>(1);
 
   public LastingRules(Plans plans, long ageEpochs) {
     this.plans = plans;
@@ -33,6 +35,13 @@ public final class LastingRules {
 
   public boolean isAnyLastingAt(long epoch) {
     return !at(epoch).isEmpty();
+  }
+
+  /** The event types that trigger them. */
+  public Set<Integer> typesAt(long epoch) {
+    return typesByVersion.computeIfAbsent(
+        plans.rulebook().inForceAt(epoch).number(),
+        _ -> Plans.typesOf(plans.inForceAt(epoch), at(epoch)));
   }
 
   private BitSet at(long epoch) {

@@ -1,0 +1,62 @@
+package obligo.testbed.simulator;
+
+import static obligo.testbed.simulator.SmallCluster.ACK;
+import static obligo.testbed.simulator.SmallCluster.REQ;
+import static obligo.testbed.simulator.SmallCluster.events;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import obligo.backtest.Budget;
+import obligo.engine.NodeMonitor;
+import obligo.engine.gate.IngestGate;
+import obligo.model.Verdict;
+import org.junit.jupiter.api.Test;
+
+/** A ledger is slowed before its journal fills a disk with what the stores cannot keep up with. */
+class OutrunStoresTest {
+  private static final int A = 0;
+  private static final int S = 1;
+  private static final Budget BUDGET = Budget.forHeap(1 << 18);
+  private static final String RULE =
+      "rule r on r: req at a expect eventually[0,864000] ack(k == r.k) at s";
+
+  @Test
+  void aLedgerIsRefusedForWantOfRoomWhileItOutrunsItsStore() {
+    var cluster = new SmallCluster(List.of("a", "s"), RULE, BUDGET);
+    cluster.delayStores(4_000);
+
+    int refused = offer(cluster, 200, 900, S);
+
+    assertThat(refused).isPositive();
+    assertThat(shortage(cluster)).isEqualTo(IngestGate.Shortage.STORES);
+    assertThat(cluster.hasRoom(A, events(ACK, 1, _ -> 0))).as("other events are taken").isTrue();
+  }
+
+  @Test
+  void itIsNotRefusedWhileTheNodeThatItAsksIsAwayOrAfterThatHasReturned() {
+    var cluster = new SmallCluster(List.of("a", "s"), RULE, Budget.DEFAULT);
+    assertThat(offer(cluster, 5, 400, S)).isZero();
+
+    cluster.virtual.leader(S).orElseThrow().pause(150_000);
+    assertThat(offer(cluster, 5, 2_000, S)).isZero();
+
+    cluster.seal(S, events(ACK, 5 * 2_400, i -> i));
+    cluster.idle(100, A, S);
+    assertThat(cluster.verdictsOf("r")).hasSize(5 * 2_400).containsOnly(Verdict.MET);
+  }
+
+  /** Returns in how many of these epochs the ledger was refused. */
+  private static int offer(SmallCluster cluster, int events, int epochs, int... others) {
+    int refused = 0;
+    for (int epoch = 0; epoch < epochs; epoch++) {
+      long first = cluster.nextEpoch(A) * events;
+      refused += cluster.offer(A, events(REQ, events, i -> first + i)) ? 0 : 1;
+      cluster.idle(1, others);
+    }
+    return refused;
+  }
+
+  private static IngestGate.Shortage shortage(SmallCluster cluster) {
+    return ((NodeMonitor) cluster.monitor(A)).pressureIn(BUDGET.heap()).instances().shortage();
+  }
+}
