@@ -8,6 +8,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import obligo.control.ControlLink;
 import obligo.engine.global.GlobalOwner;
+import obligo.engine.global.LogsRoom;
+import obligo.engine.heap.HubRooms;
 import obligo.engine.hub.Router;
 import obligo.engine.late.LateMatches;
 import obligo.engine.parallel.Parallelism;
@@ -42,12 +44,6 @@ public final class HubMonitor implements Monitor {
   /** How long an acknowledgement of a record may wait for a packet to ride on. */
   private static final int ACKNOWLEDGE_MS = 300;
 
-  /**
-   * Records that wait for a slow log may take this part of the room for instances, which is a
-   * hundredth of the heap. They are copied about three times. Others are sent again later.
-   */
-  private static final int PROPOSALS_PART = 27;
-
   /** A node that is further behind than the promised delay is shown as holding instances up. */
   private static final int LATE_EPOCHS = 5;
 
@@ -57,6 +53,8 @@ public final class HubMonitor implements Monitor {
   private final VerdictLogServer logServer;
   private final Sessions sessions;
   private final Parallelism parallelism;
+  private final HubRooms rooms;
+  private final HubRooms.OfARouter routersRoom;
   private final Router router;
   private final Lanes lanes;
   private final LaneCount laneCount;
@@ -84,12 +82,14 @@ public final class HubMonitor implements Monitor {
     this.context = context;
     self = context.self().participant();
     producer = context.newProducer();
+    rooms = new HubRooms(context.limits().instanceBytes());
+    routersRoom = rooms.addRouter(1);
     logServer =
         new VerdictLogServer(
             layout,
             layout.partitionOf(self),
             Tuning.epochMsUnder(context.rulebook().newest(), context.epochMs()),
-            context.limits().instanceBytes().getAsLong() / PROPOSALS_PART,
+            rooms.ofProposals(),
             partition,
             control,
             host);
@@ -97,7 +97,7 @@ public final class HubMonitor implements Monitor {
         new Sessions(layout, self, wire, host, RouterMonitor.keysOf(context, 1), context.meter());
     parallelism = new Parallelism(workers);
     sessions.useWorkers(parallelism);
-    lanes = new Lanes(context, laneHost);
+    lanes = new Lanes(context, rooms, laneHost);
     sessions.transport().watchLeases(lanes::meet);
     laneCount = new LaneCount(layout, self, laneHost, sessions::notify);
     router =
@@ -105,7 +105,7 @@ public final class HubMonitor implements Monitor {
             sessions,
             layout.partitionOf(self),
             layout.partitions(),
-            () -> RouterMonitor.limitsOf(context, 1));
+            () -> RouterMonitor.limitsOf(context.limits(), routersRoom, 1));
     membership = new Membership(layout, self, sessions);
     plans =
         new Plans(
@@ -154,6 +154,7 @@ public final class HubMonitor implements Monitor {
       membership.keepInTouch(nowMs);
       tendLanes();
       nextMs = Math.min(nextMs, router.step(nowMs, context.limits().workAStep()));
+      routersRoom.noteTaken(router.takenBytes());
       sessions.deliverToSelf();
       nextMs = Math.min(nextMs, progress(owner));
     }
@@ -190,7 +191,10 @@ public final class HubMonitor implements Monitor {
 
   /** Returns when to call again. */
   private long progress(GlobalOwner owner) {
-    owner.setLogIsFull(producer.logIsFull());
+    owner.setLogsRoom(
+        producer.logIsFull()
+            ? LogsRoom.FULL
+            : producer.logIsShort() ? LogsRoom.SHORT : LogsRoom.PLENTY);
     if (producer.congested()) {
       return Long.MAX_VALUE;
     }
@@ -206,7 +210,8 @@ public final class HubMonitor implements Monitor {
     boolean isBehind = owner.declare(end - 1, ended.anyClosed(), producer::logHasRoom);
     if (isBehind || owner.hasNews(nowMs)) {
       progressAtMs = nowMs + PROGRESS_EVERY_MS;
-      owner.progress(context.limits().instanceBytes().getAsLong(), nowMs);
+      owner.progress(rooms.ofGlobalRules(), nowMs);
+      rooms.noteTakenByGlobalRules(owner.bytes());
     }
     checkpoints.step(owner, nowMs);
     return isBehind || owner.hasNews(nowMs) ? progressAtMs : Long.MAX_VALUE;

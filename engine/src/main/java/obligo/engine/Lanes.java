@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import obligo.engine.heap.HubRooms;
 import obligo.language.Rulebook;
 import obligo.protocol.Notice;
 import obligo.transport.Address;
@@ -18,6 +19,7 @@ import obligo.transport.Address;
  */
 final class Lanes {
   private final MonitorContext context;
+  private final HubRooms rooms;
   private final LaneHost host;
   private final Map<Integer, RouterMonitor> running = new TreeMap<>();
   private final List<LaneMonitor> threads = new ArrayList<>();
@@ -26,7 +28,8 @@ final class Lanes {
   private Rulebook rulebook;
   private long fencingToken;
 
-  Lanes(MonitorContext context, LaneHost host) {
+  Lanes(MonitorContext context, HubRooms rooms, LaneHost host) {
+    this.rooms = rooms;
     this.context = context;
     this.host = host;
     rulebook = context.rulebook();
@@ -47,7 +50,7 @@ final class Lanes {
   }
 
   private RouterMonitor start(int lane) {
-    var router = new RouterMonitor(context, lane, fencingToken, host);
+    var router = new RouterMonitor(context, rooms, lane, fencingToken, host);
     threads.add(router);
     threads.addAll(router.networks());
     host.start(router.thread, router);

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import obligo.engine.catchup.CatchUpLimits;
+import obligo.engine.heap.HubRooms;
 import obligo.engine.hub.HubLimits;
 import obligo.engine.hub.Router;
 import obligo.engine.paths.WorkPath;
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class RouterMonitor extends LaneMonitor implements Peers {
   private final MonitorContext context;
   private final Layout layout;
+  private final HubRooms.OfARouter room;
   private final Router router;
   private final List<NetworkMonitor> networks;
 
@@ -48,14 +51,19 @@ final class RouterMonitor extends LaneMonitor implements Peers {
   private long nowMs;
 
   /** The context is the hub's. */
-  RouterMonitor(MonitorContext context, int lane, long fencingToken, LaneHost host) {
+  RouterMonitor(
+      MonitorContext context, HubRooms rooms, int lane, long fencingToken, LaneHost host) {
     super(LaneThread.ofRouter(lane), host);
     this.context = context;
     layout = context.layout();
     int lanes = layout.lanesWith(lane);
+    room = rooms.addRouter(lanes);
     router =
         new Router(
-            this, layout.shareOf(lane), layout.routers(lanes), () -> limitsOf(context, lanes));
+            this,
+            layout.shareOf(lane),
+            layout.routers(lanes),
+            () -> limitsOf(context.limits(), room, lanes));
     heardAtMs = new long[layout.nodes()];
     Arrays.fill(heardAtMs, Long.MIN_VALUE);
     Fingerprints keys = keysOf(context, lanes);
@@ -70,17 +78,19 @@ final class RouterMonitor extends LaneMonitor implements Peers {
   }
 
   /** A hub has no journal to index and few instances, so its routers have the room of those. */
-  static HubLimits limitsOf(MonitorContext context, int routers) {
-    long batchBytes = context.limits().instanceBytes().getAsLong() / routers;
+  static HubLimits limitsOf(CatchUpLimits limits, HubRooms.OfARouter room, int routers) {
+    long batchBytes = room.bytes();
     return new HubLimits(
-        context.limits().ofSettler().get().indexBytes() / 2 / routers, batchBytes, batchBytes / 2);
+        limits.ofSettler().get().indexBytes() / 2 / routers, batchBytes, batchBytes / 2);
   }
 
   /** The keys that one of so many routers of a hub remembers. */
   static Fingerprints keysOf(MonitorContext context, int routers) {
-    return new Fingerprints(
-        context.fingerprintBits(),
-        () -> context.limits().ofSettler().get().indexBytes() / 4 / routers);
+    return new Fingerprints(context.fingerprintBits(), () -> keyBytesOf(context.limits(), routers));
+  }
+
+  static long keyBytesOf(CatchUpLimits limits, int routers) {
+    return limits.ofSettler().get().indexBytes() / 4 / routers;
   }
 
   /** Any thread may call it. */
@@ -141,6 +151,7 @@ final class RouterMonitor extends LaneMonitor implements Peers {
     }
     networks.forEach(each -> tasks += each.toRouter.run());
     long nextMs = router.step(nowMs, context.limits().workAStep());
+    room.noteTaken(router.takenBytes());
     networks.forEach(each -> each.fromRouter.send());
     return Math.min(nextMs, report(new Report(router.rowsSearched(), 0, false, Map.of()), nowMs));
   }

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * judged at once. So those that wait for a silent node cost nothing while it is silent.
  */
 final class EpochRule extends GlobalRule {
+  /** The log's young epochs alone make no more runs than this. */
+  private static final int FEW_RUNS = 64;
+
   private record Proved(long last, Verdict verdict) {}
 
   /** The first epoch of each run of open instances, by its last. */
@@ -38,7 +41,7 @@ final class EpochRule extends GlobalRule {
   private long start;
   private long end = FOREVER;
   private int allowance;
-  private boolean logIsFull;
+  private LogsRoom logsRoom = LogsRoom.PLENTY;
 
   EpochRule(int version, int number, Plan plan, PendingInstances pending, long pastEpochs) {
     super(version, number, plan, pending, pastEpochs);
@@ -143,8 +146,8 @@ final class EpochRule extends GlobalRule {
       }
       long first = Math.max(from, run.getValue());
       long last = Math.min(Math.min(to, run.getKey()), first + allowance - 1);
-      if (logIsFull && run.getValue() < first && to < run.getKey()) {
-        return; // These would make two runs of one.
+      if (run.getValue() < first && !maySplit(run.getKey(), to)) {
+        return;
       }
       for (long epoch = first; epoch <= last; epoch++, allowance--) {
         record(requireNonNull(pending.epochInstances(epoch)), verdict, reason);
@@ -157,6 +160,22 @@ final class EpochRule extends GlobalRule {
         open.put(run.getKey(), last + 1);
       }
     }
+  }
+
+  /**
+   * Whether it may give verdicts from within the run that ends with one epoch, through another. The
+   * newest run goes on with each epoch that is declared, so even its end would split it.
+   */
+  private boolean maySplit(long lastOfTheRun, long to) {
+    boolean goesOn = lastOfTheRun + 1 == nextEpoch() && nextEpoch() < end;
+    return isScattered()
+        ? lastOfTheRun <= to && !goesOn
+        : lastOfTheRun <= to || logsRoom != LogsRoom.FULL;
+  }
+
+  @Override
+  boolean isScattered() {
+    return logsRoom != LogsRoom.PLENTY && open.size() > FEW_RUNS;
   }
 
   @Override
@@ -173,11 +192,11 @@ final class EpochRule extends GlobalRule {
   }
 
   @Override
-  void setLogIsFull(boolean isFull) {
-    if (logIsFull && !isFull) {
+  void setLogsRoom(LogsRoom room) {
+    if (room.compareTo(logsRoom) < 0) {
       wake();
     }
-    logIsFull = isFull;
+    logsRoom = room;
   }
 
   @Override

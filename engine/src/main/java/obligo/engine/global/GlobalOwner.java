@@ -65,11 +65,15 @@ public final class GlobalOwner {
   private final SequencedMap<Name, GlobalRule> rules = new LinkedHashMap<>();
 
   private final RuleQueue queue = new RuleQueue();
+  private final OutgrownRules outgrown = new OutgrownRules();
   private @Nullable Declaration lastAsked;
-  private boolean logIsFull;
+  private LogsRoom logsRoom = LogsRoom.PLENTY;
   private boolean hasNews;
   private int versionsSeen;
   private long workDone;
+
+  /** When the first of the outgrown rules may try again. */
+  private long retryAtMs = Long.MAX_VALUE;
 
   /** Takes up what the pending set has open. */
   public GlobalOwner(
@@ -149,7 +153,7 @@ public final class GlobalOwner {
 
   private void add(GlobalRule rule) {
     rule.whenWoken(() -> hasNews |= !queue.has(rule));
-    rule.setLogIsFull(logIsFull);
+    rule.setLogsRoom(logsRoom);
     rule.follow(plans);
     rules.put(new Name(rule.version, rule.number), rule);
   }
@@ -171,14 +175,13 @@ public final class GlobalOwner {
   }
 
   public boolean hasNews(long nowMs) {
-    return hasNews || queue.isTurnOver(nowMs);
+    return hasNews || queue.isTurnOver(nowMs) || nowMs >= retryAtMs;
   }
 
-  /** While it is, a verdict waits if it would split a run of open instances. */
-  public void setLogIsFull(boolean isFull) {
-    if (isFull != logIsFull) {
-      logIsFull = isFull;
-      rules.values().forEach(rule -> rule.setLogIsFull(isFull));
+  public void setLogsRoom(LogsRoom room) {
+    if (room != logsRoom) {
+      logsRoom = room;
+      rules.values().forEach(rule -> rule.setLogsRoom(room));
     }
   }
 
@@ -189,24 +192,32 @@ public final class GlobalOwner {
     long failures = 0;
     for (Map.Entry<Name, GlobalRule> entry : List.copyOf(rules.entrySet())) {
       GlobalRule rule = entry.getValue();
-      if (mayProgress(rule) && !rule.isOver() && workDone < enough) {
+      if (mayProgress(rule, nowMs) && !rule.isOver() && workDone < enough) {
         long before = rule.failures();
         workDone += rule.progress(asker, failures < FAILURES_A_STEP ? turn : VERDICTS_A_SHORT_TURN);
         failures += rule.failures() - before;
         rules.putLast(entry.getKey(), rule);
+        outgrown.review(rule, roomBytes, nowMs);
       }
       if (rule.isOver()) {
         rule.close();
         rules.remove(entry.getKey());
+        outgrown.forget(rule);
       }
     }
     asker.flush();
     queue.review(rules.values(), roomBytes, pending.next() - 1, nowMs);
-    hasNews = rules.values().stream().anyMatch(this::mayProgress);
+    hasNews = rules.values().stream().anyMatch(rule -> mayProgress(rule, nowMs));
+    retryAtMs = outgrown.firstRetryAfter(nowMs);
   }
 
-  private boolean mayProgress(GlobalRule rule) {
-    return rule.hasNews() && !queue.has(rule);
+  private boolean mayProgress(GlobalRule rule, long nowMs) {
+    return rule.hasNews() && !queue.has(rule) && !outgrown.isWaiting(rule, nowMs);
+  }
+
+  /** The heap that the facts of all rules take, by estimate. */
+  public long bytes() {
+    return rules.values().stream().mapToLong(GlobalRule::bytes).sum();
   }
 
   public long workDone() {
@@ -215,24 +226,29 @@ public final class GlobalOwner {
 
   /**
    * The instances that wait for nodes which have not answered through this epoch. While the log is
-   * full, the rule that takes most of it is costly. So is one that waits for its turn.
+   * full, the rule that takes most of it is costly. So is one that waits for its turn, or for room.
    */
   public Waits waits(long epoch) {
     Waits waits = new Waits();
     for (GlobalRule rule : rules.values()) {
       rule.countWaits(epoch, waits);
-      if (queue.has(rule)) {
+      if (lacksRoom(rule)) {
         waits.addCostly(rule.rule().source().name(), rule.openBetween(0, FOREVER));
       }
     }
-    if (logIsFull) {
+    if (logsRoom == LogsRoom.FULL) {
       rules.values().stream()
-          .filter(rule -> rule.runs() > 1 && !queue.has(rule))
+          .filter(rule -> rule.runs() > 1)
           .max(Comparator.comparingInt(GlobalRule::runs))
+          .filter(rule -> !lacksRoom(rule))
           .ifPresent(
               rule -> waits.addCostly(rule.rule().source().name(), rule.openBetween(0, FOREVER)));
     }
     return waits;
+  }
+
+  private boolean lacksRoom(GlobalRule rule) {
+    return queue.has(rule) || outgrown.isStuck(rule) || rule.isScattered();
   }
 
   /**

@@ -57,6 +57,7 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
   private long judged = -1;
   private long lastChance = FOREVER;
   private boolean isAbandoned;
+  private boolean hasStoppedReading;
   private boolean hasNews = true;
   private Runnable whenWoken = () -> {};
 
@@ -104,7 +105,12 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
   }
 
   /** Notes whether the log has room for more {@link #runs}. */
-  void setLogIsFull(boolean isFull) {}
+  void setLogsRoom(LogsRoom room) {}
+
+  /** Whether verdicts wait since it has too many runs. */
+  boolean isScattered() {
+    return false;
+  }
 
   /** How many of its verdicts have been broken or undecided. */
   final long failures() {
@@ -145,7 +151,12 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
 
   /** Asks what has yet to be asked, and gives at most so many verdicts. Returns the work done. */
   final long progress(Asker asker, int mostVerdicts) {
-    if (isAbandoned) {
+    if (hasStoppedReading) {
+      withSteps = withSteps.following(facts);
+      int given = decide(mostVerdicts, isAbandoned ? Abandonments.REASON : null);
+      hasNews = given == mostVerdicts;
+      return 1L + given + factsRead();
+    } else if (isAbandoned) {
       // Its new steps stay unanswered, but no instance can be judged without their slots.
       withSteps = withSteps.following(facts);
     } else {
@@ -190,9 +201,23 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
     return settled < judged - LATE_EPOCHS;
   }
 
+  /**
+   * It is judged by the facts and the coverage of its last {@link #progress}, and gets no more
+   * until it has forgotten those.
+   */
+  final void stopReading() {
+    close();
+    hasStoppedReading = true;
+  }
+
+  final boolean hasStoppedReading() {
+    return hasStoppedReading;
+  }
+
   /** Its next {@link #progress} asks again for all that it reads. */
   final void forgetFacts() {
     close();
+    hasStoppedReading = false;
     facts = new Facts(pastEpochs);
     withSteps = rule();
     withSteps.begin(facts, null, VerdictSink.NONE, 0, VerdictSink.NONE);
@@ -249,7 +274,7 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
    * a successor needs, which is null if it can ask about everything again.
    */
   final byte @Nullable [] keepPast(long oldBefore, long mostBytes) {
-    if (firstAsked() < oldBefore && settled > past.through()) {
+    if (firstAsked() < oldBefore && settled > past.through() && !hasStoppedReading) {
       KeptPast newer = KeptPast.of(readers, facts, settled);
       past = newer.toBytes().length <= mostBytes ? newer : past;
     }

@@ -7,6 +7,15 @@ public final class ProcessHeap {
   /** Of that smaller heap. The shares of HTTP do not shrink, so this is less than the rest. */
   private static final int SOURCES_PERCENT = 8;
 
+  /** What a journal's replica keeps with the smallest files of its log. */
+  private static final long LEAST_BUFFER_BYTES = 20 << 20;
+
+  /** The same with the usual ones, which it has beside a partition. */
+  private static final long USUAL_BUFFER_BYTES = 50 << 20;
+
+  /** A hub lets one owner's window of records wait, however small its heap is. */
+  private static final long LEAST_PROPOSAL_BYTES = 4 << 20;
+
   /** A running monitor's claim to a part of the heap. */
   public interface Account extends AutoCloseable {
     @Override
@@ -15,19 +24,41 @@ public final class ProcessHeap {
 
   private final long bytes;
   private int seats;
+
+  /** What a monitor has is divided at least by this. */
+  private final int leastMonitors;
+
   private int monitors;
 
   /** {@code seats} is how many replicas the process holds. It may come to lead them all. */
   public ProcessHeap(long bytes, int seats) {
+    this(bytes, seats, 1);
+  }
+
+  private ProcessHeap(long bytes, int seats, int leastMonitors) {
     this.bytes = bytes;
     this.seats = Math.max(1, seats);
+    this.leastMonitors = leastMonitors;
   }
 
   /**
-   * The heap of a process with sources, where the replicas' shares shrink to make room for them.
+   * The heap of a process with so many replicas of journals and of partitions. The shares shrink to
+   * make room for sources, and for buffers that cannot be made as small as their own shares. With
+   * both kinds of replica, no monitor has the room of the seats that only follow, since a node's
+   * shares do not fit beside a partition's.
    */
-  public static ProcessHeap withSources(long bytes, int seats) {
-    return new ProcessHeap(bytes / 100 * PERCENT_BESIDE_SOURCES, seats);
+  public static ProcessHeap of(long bytes, int journals, int partitions, boolean hasSources) {
+    int seats = journals + partitions;
+    boolean hasBoth = journals > 0 && partitions > 0;
+    var whole = new ProcessHeap(hasSources ? bytes / 100 * PERCENT_BESIDE_SOURCES : bytes, seats);
+    long ofAJournal = hasBoth ? USUAL_BUFFER_BYTES : LEAST_BUFFER_BYTES;
+    long ofProposals = HeapShare.COPIES_OF_A_PROPOSAL * LEAST_PROPOSAL_BYTES;
+    long excess =
+        journals * Math.max(0, ofAJournal - whole.partOf(HeapShare.JOURNAL_BUFFERS))
+            + partitions * Math.max(0, ofProposals - whole.partOf(HeapShare.PROPOSALS));
+    // The shares that shrink are about three quarters of the heap.
+    long rest = Math.max(whole.bytes / 2, whole.bytes - excess / 3 * 4);
+    return new ProcessHeap(rest, seats, hasBoth ? seats : 1);
   }
 
   /** The process now holds so many replicas, since a node has been added. */
@@ -46,12 +77,12 @@ public final class ProcessHeap {
 
   /** What the source of each node that this process leads may hold. Followers hold nothing. */
   public synchronized long roomOfASource() {
-    return bytes / 100 * SOURCES_PERCENT / Math.max(1, monitors);
+    return bytes / 100 * SOURCES_PERCENT / Math.max(leastMonitors, monitors);
   }
 
   /** What each monitor that runs now may hold of a share. Followers hold nothing. */
   public synchronized long roomOfAMonitor(HeapShare share) {
-    return share.of(bytes) / Math.max(1, monitors);
+    return share.of(bytes) / Math.max(leastMonitors, monitors);
   }
 
   /** For a monitor that is about to start. Close it, once, when that has stopped. */

@@ -72,6 +72,7 @@ final class Agenda {
   private static final int FORWARDED_BYTES = 64;
   private static final long DROP_MS = 400;
   private static final long CREDIT_MS = 150;
+  private static final long PAUSED_MS = 2_000;
   private static final long SILENCE_MS = 1_000;
   private static final long OVERLOAD_MS = 10_000;
 
@@ -118,6 +119,7 @@ final class Agenda {
   private long batchBytes;
   private long matchesHeld;
   private long mostMatches;
+  private long mostBatchBytes = Long.MAX_VALUE;
 
   Agenda(int cheapNames) {
     this.cheapNames = cheapNames;
@@ -181,8 +183,9 @@ final class Agenda {
     wake(batch);
   }
 
-  void setMostMatches(long most) {
-    mostMatches = most;
+  void setLimits(HubLimits limits) {
+    mostMatches = limits.matches();
+    mostBatchBytes = limits.batchBytes();
   }
 
   /** Notes that a batch has another match. If too many wait, all leave ahead of their coverage. */
@@ -403,8 +406,15 @@ final class Agenda {
 
   private void answer(RoutedBatch batch) {
     boolean hadEnded = batch.hasEnded();
-    if (!batch.answer(behind)) {
+    boolean isPutOff = !batch.answer(behind);
+    batchBytes += batch.countWithheldMatches(rounds.nowMs());
+    if (isPutOff) {
       list(batch);
+      // Its members will find the same matches again. An asker that is only slow might never get
+      // to the end of them that way.
+      if (batchBytes > mostBatchBytes && batch.hasWithheldSince(rounds.nowMs() - PAUSED_MS)) {
+        var _ = batch.handBack();
+      }
     }
     workDone += 1L + batch.lateNodes() / LATE_NODES_A_PART;
     looks += batch.takeLooks();

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Findings {
   private static final int WIDTH = 3;
   private static final int SMALLEST = 16;
+  private static final int REPORT_BYTES = 64;
 
   /** A round brings two epochs, so a match that another can join is among the last few. */
   private static final int NEIGHBOURS = 3;
@@ -28,6 +29,11 @@ final class Findings {
   private long[] words = new long[SMALLEST * WIDTH];
   private @Nullable Values @Nullable [] reports;
   private int size;
+
+  /** By estimate. */
+  long bytes() {
+    return (long) Long.BYTES * words.length + (reports == null ? 0 : (long) REPORT_BYTES * size);
+  }
 
   void add(int row, int node, long epoch, long value) {
     if (size * WIDTH == words.length) {

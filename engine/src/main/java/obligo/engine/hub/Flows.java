@@ -131,6 +131,11 @@ final class Flows {
     }
   }
 
+  /** The heap that fed keys take, by estimate. */
+  long bytes() {
+    return sizes(flow -> flow.bytes() + flow.past().bytes()).getSum();
+  }
+
   private void trim(long lateEpochs, long mostBytes) {
     byFeed.values().forEach(flow -> flow.trim(lateEpochs, mostBytes));
   }

@@ -49,6 +49,11 @@ final class RoutedBatch {
   private long due;
   private long gapsTaken;
 
+  /** The part of its {@link #bytes} that is for matches which its asker has had no credit for. */
+  private long withheldBytes;
+
+  private long withheldSinceMs;
+
   /** How many of its searches wait for a route. It is covered nowhere while any does. */
   private int unrouted;
 
@@ -170,6 +175,20 @@ final class RoutedBatch {
     return isHandedBack;
   }
 
+  /** Comes after {@link #answer}. Returns how much that has changed its {@link #bytes}. */
+  long countWithheldMatches(long nowMs) {
+    withheldSinceMs = withheldBytes == 0 ? nowMs : withheldSinceMs;
+    long change = (findings == null || ended ? 0 : findings.bytes()) - withheldBytes;
+    withheldBytes += change;
+    bytes += change;
+    return change;
+  }
+
+  /** Whether its matches have waited since then, and take more than the rest of it. */
+  boolean hasWithheldSince(long timeMs) {
+    return withheldSinceMs <= timeMs && withheldBytes > bytesOf(rows);
+  }
+
   /** How many its last answer named. */
   int lateNodes() {
     return told.late().size();
@@ -236,6 +255,7 @@ final class RoutedBatch {
     isAwake = false;
     if (ended || isHandedBack || reply.isCancelled()) {
       ended = true;
+      findings = null;
       legs.releaseAll();
       return true;
     }

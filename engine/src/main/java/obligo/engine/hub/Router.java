@@ -49,6 +49,9 @@ public final class Router implements Answerer {
   private final Flows flows;
   private HubLimits limits;
 
+  /** What fed keys took of the room for batches, as of the last round. */
+  private long lentBytes;
+
   /** The first step that found the oldest of the arrivals. */
   private long arrivedAtMs = Long.MAX_VALUE;
 
@@ -79,7 +82,7 @@ public final class Router implements Answerer {
     this.peers = peers;
     this.room = room;
     limits = room.get();
-    agenda.setMostMatches(limits.matches());
+    agenda.setLimits(limits);
     feeds = new FeedCatalogue(partition, partitions);
     flows = new Flows(agenda, peers, feeds, partition, partitions);
   }
@@ -203,6 +206,11 @@ public final class Router implements Answerer {
     return agenda.rowsSearched();
   }
 
+  /** What it takes of {@link HubLimits#batchBytes}, by estimate. */
+  public long takenBytes() {
+    return agenda.batchBytes() + arrivals.bytes() + backlog.bytes() + lentBytes;
+  }
+
   /** The newest epoch that some node has told of, or -1. */
   public long newestEpoch() {
     return agenda.newestEpoch();
@@ -214,7 +222,7 @@ public final class Router implements Answerer {
 
   private void tendFlows() {
     limits = room.get();
-    agenda.setMostMatches(limits.matches());
+    agenda.setLimits(limits);
     if (isSuperseded
         && stepMs >= searchedAtMs + UNASKED_MS
         && arrivals.isEmpty()
@@ -226,6 +234,7 @@ public final class Router implements Answerer {
             || backlog.bytes() > RoutedBatch.ROW_BYTES * share.work() / PARTS_OF_A_STEP;
     long free = limits.batchBytes() - agenda.batchBytes() - arrivals.bytes() - backlog.bytes();
     flows.tend(limits.fedBytes(), Math.clamp(free, 0, limits.lentBytes()), isQueued, stepMs);
+    lentBytes = Math.max(0, flows.bytes() - limits.fedBytes());
   }
 
   /** The nodes are asked only after the round's last arrival, so that each gets one packet. */

@@ -142,7 +142,7 @@ class GlobalOwnerTest {
     Plans plans = new Plans(hub.pending.rulebook(), new PlanCache(0, 0), (_, _) -> {});
     var rule = new EpochRule(1, 0, plans.version(1), hub.pending, 0);
     rule.declared(0, 99);
-    rule.setLogIsFull(true);
+    rule.setLogsRoom(LogsRoom.FULL);
     rule.facts.match(0, 0, 45, 1);
 
     assertThat(rule.decide(1_000, "it was removed")).isEqualTo(100);

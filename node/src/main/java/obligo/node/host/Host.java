@@ -251,12 +251,11 @@ public final class Host implements AutoCloseable {
             calls,
             silences.watch,
             tokens::isRevoked);
-    ProcessHeap heap =
-        hasSources
-            ? ProcessHeap.withSources(heapBytes, seats.size())
-            : new ProcessHeap(heapBytes, seats.size());
+    int partitions =
+        (int) seats.stream().filter(seat -> cluster.layout().isHub(seat.participant())).count();
+    var heap = ProcessHeap.of(heapBytes, seats.size() - partitions, partitions, hasSources);
     Settings settings = storeSettings(folder, deployment);
-    if (seats.stream().noneMatch(seat -> cluster.layout().isHub(seat.participant()))) {
+    if (partitions == 0) {
       settings = settings.withJournalBuffers(heap.partOf(HeapShare.JOURNAL_BUFFERS));
     }
     Store opened = new Store(settings, lost.sparing(calls), new HostHealth(jvm, copy));

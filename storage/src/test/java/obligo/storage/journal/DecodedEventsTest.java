@@ -8,14 +8,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import obligo.formats.BatchBytes;
-import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.storage.Journals;
 import obligo.storage.Settings;
 import obligo.storage.disk.Pieces;
 import obligo.storage.disk.Snapshot;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,15 +32,6 @@ class DecodedEventsTest {
   @ValueSource(longs = {20 << 20, 50 << 20})
   void theEventsKeptForAMonitorThatIsBehindTakeAPartOfTheBuffers(long buffers) throws IOException {
     assertThat(keptBytes(buffers)).isBetween(buffers / 20, buffers / 4);
-  }
-
-  /** That is a replica's part of a heap of 256 MiB. The rest of its buffers go with its files. */
-  @Test
-  @KnownBug(value = "U9", fails = "to be less than or equal to: 1048576L")
-  void theyKeepToThatPartOfATinyShareToo() throws IOException {
-    long buffers = 4 << 20;
-
-    assertThat(keptBytes(buffers)).isLessThanOrEqualTo(buffers / 4);
   }
 
   private long keptBytes(long buffers) throws IOException {

@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import obligo.backtest.Budget;
 import obligo.engine.Monitor;
 import obligo.engine.heap.HeapShare;
-import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Verdict;
@@ -217,15 +216,14 @@ class EpochRunsTest {
   }
 
   @Test
-  void statusNamesARuleWhoseScatteredInstancesFillTheLog() {
+  void statusNamesARuleWhoseScatteredInstancesWouldFillTheLog() {
     SmallCluster cluster = afterScatteredRequests();
 
-    assertThat(hub(cluster).logIsFull()).isTrue();
+    assertThat(hub(cluster).logIsFull()).isFalse();
     assertThat(hub(cluster).status().costly()).containsOnlyKeys("scattered");
   }
 
   @Test
-  @KnownBug(value = "H56", fails = "assertThatPromptIsOnTime:.*actual: .. to contain exactly")
   void aRuleWithScatteredOpenInstancesDoesNotStopTheOthers() {
     assertThatPromptIsOnTime(afterScatteredRequests());
   }

@@ -53,6 +53,16 @@ class HubLimitsTest {
   @Test
   @KnownBug(value = "no bound", fails = "the hub's bytes")
   void soDoThoseForAnOwnerThatIsPaused() {
+    assertThatAPausedOwnersMatchesTakeUnder(HEAP);
+  }
+
+  /** Those are a few MiB in any heap. */
+  @Test
+  void beyondTheBuffersOfItsSessionTheyDoNotPileUp() {
+    assertThatAPausedOwnersMatchesTakeUnder(8L * HEAP);
+  }
+
+  private static void assertThatAPausedOwnersMatchesTakeUnder(long mostBytes) {
     SmallCluster cluster = withAGroup("sum[0,250](n of ack(k == r.k) at others) == 0");
     endEpoch(cluster, events(REQ, 100, i -> i), List.of());
     IntStream.range(0, 5).forEach(_ -> endEpoch(cluster, List.of(), List.of()));
@@ -61,8 +71,11 @@ class HubLimitsTest {
     var random = new SplittableRandom(1);
     for (int epoch = 0; epoch < 200; epoch++) {
       endEpoch(cluster, List.of(), amounts(random, 8_000, 100));
-      assertThat(hubBytes(cluster)).as("the hub's bytes").isLessThan(HEAP);
+      assertThat(hubBytes(cluster)).as("the hub's bytes").isLessThan(mostBytes);
     }
+
+    IntStream.range(0, 300).forEach(_ -> endEpoch(cluster, List.of(), List.of()));
+    assertThat(cluster.verdictsOf("r")).hasSize(100).containsOnly(Verdict.BROKEN);
   }
 
   @Test
@@ -79,6 +92,62 @@ class HubLimitsTest {
 
     assertThat(cluster.verdictsOf("r")).hasSizeGreaterThan(190).containsOnly(Verdict.MET);
     assertThat(hubBytes(cluster)).as("the hub's bytes").isLessThan(HEAP);
+  }
+
+  @Test
+  void aGlobalRuleWhoseWindowDoesNotFitWaitsAndIsNamed() {
+    var cluster =
+        new SmallCluster(
+            NODES,
+            """
+            rule wide on epoch expect distinct[0,600](n of ack at b) < 59950
+            rule other on epoch expect not req at a
+            """,
+            Budget.DEFAULT);
+    cluster.failOver(HUB, Budget.forHeap(HEAP));
+    var random = new SplittableRandom(1);
+    for (int epoch = 0; epoch < 700; epoch++) {
+      endEpoch(cluster, List.of(), amounts(random, 100, 1));
+      if (epoch % 50 == 0) {
+        assertThat(hubBytes(cluster)).as("the hub's bytes").isLessThan(3L * HEAP);
+      }
+    }
+
+    assertThat(cluster.verdictsOf("other")).hasSizeGreaterThan(695).containsOnly(Verdict.MET);
+    assertThat(cluster.verdictsOf("wide")).isEmpty();
+    assertThat(cluster.monitor(HUB).status().costly()).containsOnlyKeys("wide");
+
+    cluster.failOver(HUB, Budget.DEFAULT);
+    cluster.idle(700, A, B, C);
+    assertThat(cluster.verdictsOf("wide", 0, 101)).hasSize(101).containsOnly(Verdict.BROKEN);
+    assertThat(cluster.verdictsOf("wide", 101, 700)).hasSize(599).containsOnly(Verdict.MET);
+  }
+
+  /** Each window fits, but not all that the rule reads while c is silent. */
+  @Test
+  void aGlobalRulesBacklogIsReadInSpans() {
+    var cluster =
+        new SmallCluster(
+            NODES,
+            "rule r on epoch expect distinct[0,5](n of ack at b) + count[0,5](req at c) == 600",
+            Budget.DEFAULT);
+    cluster.failOver(HUB, Budget.forHeap(4 * HEAP));
+    var random = new SplittableRandom(1);
+    for (int epoch = 0; epoch < 800; epoch++) {
+      cluster.seal(B, amounts(random, epoch == 400 ? 99 : 100, 1));
+      cluster.idle(1, A);
+      if (epoch % 50 == 0) {
+        assertThat(hubBytes(cluster)).as("the hub's bytes").isLessThan(4L * HEAP);
+      }
+    }
+
+    IntStream.range(0, 800).forEach(_ -> cluster.seal(C, List.of()));
+    cluster.idle(900, A, B, C);
+
+    assertThat(cluster.verdictsOf("r", 0, 395)).hasSize(395).containsOnly(Verdict.MET);
+    assertThat(cluster.verdictsOf("r", 395, 401)).hasSize(6).containsOnly(Verdict.BROKEN);
+    assertThat(cluster.verdictsOf("r", 401, 795)).hasSize(394).containsOnly(Verdict.MET);
+    assertThat(cluster.monitor(HUB).status().costly()).isEmpty();
   }
 
   /** Each epoch's amounts at b add up to far more than 64 bits hold, and those at c cancel them. */
