@@ -100,6 +100,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Bytes of the new core](bytes-of-the-new-core.md)
 - [The new core's bytes and messages at full size](bytes-at-full-size.md)
 - [What the old core's tests found in hubs and settlers](heaps-of-hubs-and-settlers.md)
+- [One account of the heap](one-account-of-the-heap.md)
 - [Rounds and codes for the new core's frames](frames-of-the-new-core.md)
 - [Flat codecs for the new core](flat-codecs-of-the-new-core.md)
 - [Short keys in the new core](short-keys-in-the-new-core.md)
@@ -115,6 +116,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Trimming each journal by its own claims](trimming-each-journal.md)
 - [The state store on real processes](the-state-store-on-real-processes.md)
 - [A backlog of lasting instances](a-backlog-of-lasting-instances.md)
+- [Storing a part of an epoch](storing-a-part-of-an-epoch.md)
 - [What a long deadline costs on the wire](the-cost-of-a-long-deadline.md)
 - [Filtered feeds for keepers](filtered-feeds.md)
 - [One frontier for a group](one-frontier-for-a-group.md)

@@ -1,15 +1,13 @@
-# H56: scattered open instances of `on epoch` fill the log
+# H56: scattered open instances of `on epoch` filled the log
 
-**Still open.** Open instances of `on epoch` take room in the log for each [run of epochs](../mechanisms/verdict-records.md#runs-of-a-hubs-epochs). A rule that leaves them open in scattered epochs fills that room in the end, at 3 GiB with half a million such epochs or more. Its hub then starts no instances of any rule of `on epoch` until some are decided. `status` names the rule. A way round: [abandon](../../docs/changing-rules.md#giving-up-open-instances) the rule, give it a deadline, or give the log a larger heap.
+**Fixed.** A model found it while writing the fix for [H55](h55-one-rule-of-on-epoch-stopped-its-hub.md), and showed it in virtual time.
 
-Found while writing the fix for [H55](h55-one-rule-of-on-epoch-stopped-its-hub.md), and shown in virtual time.
+**How it showed.** `req implies eventually ack` leaves instances open in scattered epochs if requests come now and then and no ack ever does. In the end its hub started no instances of any rule of `on epoch`. At 3 GiB that took half a million such epochs.
 
-**Open.** `status` names the rule, and abandoning it frees the hub.
+**Cause.** Each [run of epochs](../mechanisms/verdict-records.md#runs-of-a-hubs-epochs) takes room in the log, and scattered instances make a run each. A hub declares an epoch for all its rules or for none. Such instances can be any subset of the epochs, so no coding bounds them.
 
-**How it shows.** `req implies eventually ack` leaves instances open in scattered epochs if requests come now and then and no ack ever does. In the end its hub starts no instances of any rule of `on epoch`.
+**Fix.** It is the verdicts in between that scatter them. While the log is short of room, a rule with over 64 runs gives no verdict that would make another. Its later instances then stay open as one run, which takes no more room, and `status` names it. We had thought that the hub would have to postpone that rule, with a change of format.
 
-**Cause.** Each [run of epochs](../mechanisms/verdict-records.md#runs-of-a-hubs-epochs) takes room in the log, and scattered instances make a run each. A hub declares an epoch for all its rules or for none.
+**Cost.** That rule's later verdicts wait from when seven eighths of the log's room are taken, and no longer only once all is. They come when its open instances are decided or abandoned, or the log has a larger heap.
 
-**What is left to try.** Such instances can be any subset of the epochs, so no coding bounds them. A hub would have to postpone that rule alone, which would mend [P40](p40-a-long-silence-fills-a-hub.md) too. That was not tried.
-
-**Test.** `EpochRunsTest.aRuleWithScatteredOpenInstancesDoesNotStopTheOthers` is expected to fail.
+**Test.** `EpochRunsTest.aRuleWithScatteredOpenInstancesDoesNotStopTheOthers`.

@@ -1,6 +1,6 @@
 # U11: instances with no deadline held up their node's other rules
 
-**Still open, for one very large epoch.** Instances with no deadline are stored as soon as room is short, but [only a whole epoch can leave the heap](one-large-epoch-stops-its-node.md). One epoch can have so many that even their few bytes each use up their room. That node's later instances with no deadline, of any rule, then wait in the journal and get no verdict until earlier ones are decided. They are taken up in order, so one epoch with too many of them open holds up all later ones, even if there is room. If their events are lost with a local journal, they get none at all. Its rules with a deadline go on, and `status` says so. A way round: [abandon](../../docs/changing-rules.md#giving-up-open-instances) the rule that keeps so many open.
+**Fixed.** The last case was one epoch with so many such instances that their few bytes each used up their room, which held up all later ones. [A part of an epoch can now be stored](../storing-a-part-of-an-epoch.md): `SlicedEpochTest.aPostponedEpochDoesNotWaitForAnEarlierOneThatHasTooManyOpen`. What follows is the history.
 
 Found in the simulator.
 

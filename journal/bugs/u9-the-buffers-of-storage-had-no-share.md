@@ -1,6 +1,6 @@
-# U9: the storage layer's buffers had no share of the heap (partly fixed)
+# U9: the storage layer's buffers had no share of the heap
 
-**Still open.** [Some buffers](../mechanisms/limits-and-heap.md#where-that-is-not-true-yet) of the storage layer do not shrink with the heap: 20 MiB for each journal, and 4 MiB of proposals, with their copies, for each partition. No crash has been seen. A way round: a heap of 1,200 MiB or more.
+**Fixed.** The buffers that cannot shrink are now [taken off the heap before it is divided](../one-account-of-the-heap.md), which `HeapAccountTest` shows. The other shares of a heap under 1,200 MiB are smaller for it.
 
 Found by the review of `79f4c43`.
 
@@ -20,5 +20,4 @@ Under a flood of empty epochs, a lone replica was weighed at 38 MiB with files o
 The hub now takes 1% of the heap, divided among its seats, within 4 and 16 MiB. It drops the rest as before, and owners send that again after 700 ms. So in a small heap, bursts of several owners at once can be that much later.
 `SlowLogTest` shows the bound.
 
-**Still open.** A replica may take 20 MiB however small the heap is, and a leader keeps the last command that it decoded. A partition lets 4 MiB of proposals wait, which is one owner's window.
-`DecodedEventsTest.theyKeepToThatPartOfATinyShareToo` shows that the buffers stop shrinking, and is expected to fail.
+**What was left at first.** A replica may take 20 MiB however small the heap is, and a leader keeps the last command that it decoded. A partition lets 4 MiB of proposals wait, which is one owner's window.
