@@ -104,7 +104,7 @@ class PythonClientTest {
       threading.Thread(target=server.serve_forever, daemon=True).start()
       client, answered = obligo.Client(f"http://127.0.0.1:{server.server_port}", "token"), []
       obligo._POST_TIMEOUT_S = 100
-      second = threading.Thread(target=client.post, args=("a", %s, "w"))
+      second = threading.Thread(target=client.post, args=("a", [], "w"))
       first = threading.Thread(target=client.post, args=("a", [{"first": 1}], "w"))
       first.start()
       arrived.wait()
@@ -120,7 +120,7 @@ class PythonClientTest {
       """
       import datetime, json, math, threading, time, types, obligo
       obligo._HELD_UP_S = 1000
-      client = obligo.Client("%s", "%s")
+      client = obligo.Client(url, token)
       def position():
           try:
               with client._open(0, "/v1/status", {}, None, 10) as answer:
@@ -194,7 +194,7 @@ class PythonClientTest {
 
   @Test
   void anEmptyPostOvertakesNoneHoweverRecent() throws Exception {
-    assertThat(outputOf(OVERTAKING.formatted("[]"))).containsExactly("first", "second");
+    assertThat(outputOf(OVERTAKING)).containsExactly("first", "second");
   }
 
   @Test
@@ -205,7 +205,8 @@ class PythonClientTest {
       Deployment deployment = cluster.deployment();
       String relay = deployment.process("log-0").url(deployment.settings()).toString();
 
-      assertThat(outputOf(HELD_UP.formatted(relay, cluster.token))).containsExactly("late 0");
+      assertThat(outputOf("url, token = '%s', '%s'\n".formatted(relay, cluster.token) + HELD_UP))
+          .containsExactly("late 0");
     }
   }
 
