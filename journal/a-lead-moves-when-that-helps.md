@@ -26,7 +26,8 @@ We had suspected the benchmark's clients of hanging at a paused process, since t
 | **compare the three on the log's own entries** | chosen. It costs no sync and no message |
 
 A commit needs the leader's disk and one other. So another leader is quicker only if **both** followers are. In each round of 200 ms the leader notes for how long an entry that both have saved has waited for its own disk, and how long the slower of them takes for an append.
-It hands over if the first median of two seconds is over twice the second, and at least 50 ms. Twice, because on an equal disk an entry may wait for the sync before its own.
+It lags if the first median of two seconds is over twice the second, and at least 50 ms. Twice, because on an equal disk an entry may wait for the sync before its own.
+At first it then handed over at once, 1.2 s after the disk turned slow. But a handover costs a busy node more than a short spell of syncs of 100 ms does. So the waits must now add up: syncs of a second or more move a lead in about 2 s, those of half a second within 3, and those of 130 ms within 10.
 
 The probe remains for `status`, for the length of timeouts, and to keep the lead from going back. A leader also no longer steps down for committing nothing while its followers are as slow as it is.
 

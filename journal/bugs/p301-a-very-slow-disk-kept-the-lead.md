@@ -8,4 +8,4 @@
 
 **Tests.** `SlowDiskTest`, which now slows the log's syncs and not only the probe's, and `DiskLagTest`.
 
-**Cost.** One sync of over 1.2 s at a leader alone now moves its lead, which goes back after a minute. A leader with no entries to write keeps its lead on a slow disk, until it has some.
+**Cost.** One sync of over 1.4 s at a leader alone now moves its lead, which goes back after a minute. A leader with no entries to write keeps its lead on a slow disk, until it has some.

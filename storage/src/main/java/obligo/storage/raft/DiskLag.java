@@ -19,6 +19,12 @@ final class DiskLag {
   /** Syncs of 100 ms give about this median, and a verdict waits for four of them. */
   private static final long LEAST_WAIT_NANOS = Duration.ofMillis(50).toNanos();
 
+  /**
+   * A handover costs seconds itself. So waits must add up to one of this length throughout the
+   * window, which takes shorter ones longer.
+   */
+  private static final long WORTH_A_HANDOVER_NANOS = Duration.ofMillis(200).toNanos();
+
   /** On a disk that is just as quick, an entry may wait for the sync before its own too. */
   private static final int ALIKE = 2;
 
@@ -39,15 +45,20 @@ final class DiskLag {
 
   private final int roundsInWindow;
   private final Deque<Race> latest = new ArrayDeque<>();
+  private long lostNanos;
 
   DiskLag(Duration round) {
     roundsInWindow = Math.max(1, (int) WINDOW.dividedBy(round));
   }
 
-  /** Takes one round's races, of which a replica that does not lead has none. */
+  /**
+   * Takes one round's races, of which a replica that does not lead has none. Returns whether it
+   * should hand over.
+   */
   boolean review(List<Race> races) {
     if (races.isEmpty()) {
       latest.clear();
+      lostNanos = 0;
       return false;
     }
     latest.addLast(races.stream().reduce(races.getFirst(), Race::and));
@@ -56,8 +67,9 @@ final class DiskLag {
     }
     long ownNanos = median(Race::ownNanos);
     boolean lags = ownNanos >= LEAST_WAIT_NANOS && ownNanos > ALIKE * median(Race::followerNanos);
+    lostNanos = lags ? lostNanos + latest.getLast().ownNanos() : 0;
     latest.removeFirst();
-    return lags;
+    return lostNanos >= roundsInWindow * WORTH_A_HANDOVER_NANOS;
   }
 
   private long median(ToLongFunction<Race> time) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -43,16 +44,23 @@ class DiskLagTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"150, 5, 5", "500, 45, 45", "2500, 5, 45", "2500, 200, 200", "99000, 5, 5"})
-  void aLeaderThatIsFarSlowerThanBothFollowersIsFoundWithinTwoSeconds(
+  @CsvSource({"1000, 45, 45", "2500, 5, 45", "2500, 200, 200", "99000, 5, 5"})
+  void aLeaderThatIsFarSlowerThanBothFollowersIsFoundInAboutTwoSeconds(
       int leaderMs, int oneMs, int otherMs) {
-    assertThat(foundAfterMs(leaderMs, oneMs, otherMs, 100_000)).isBetween(1_000, 2_000);
+    assertThat(foundAfterMs(leaderMs, oneMs, otherMs, 100_000)).isBetween(1_200, 2_100);
+  }
+
+  @Test
+  void oneThatIsALittleSlowMustStaySoForLonger() {
+    assertThat(foundAfterMs(500, 45, 45, 100_000)).isBetween(2_000, 3_000);
+    assertThat(foundAfterMs(130, 5, 5, 2_000)).isEqualTo(NEVER);
+    assertThat(foundAfterMs(130, 5, 5, 100_000)).isBetween(3_000, 10_000);
   }
 
   @ParameterizedTest
   @CsvSource({
     "40, 5, 5, 100000",
-    "900, 5, 5, 100",
+    "1300, 5, 5, 100",
     "500, 500, 500, 100000",
     "600, 470, 390, 100000",
     "2500, 2400, 2300, 100000",
