@@ -59,7 +59,7 @@ class CoreWaitsTest {
   void theSteadySlowdownFallsInTheFirstSecondAfterAnOverload() throws IOException {
     var waits = new CoreWaits(proc);
     for (int second = 1; second <= 10; second++) {
-      count("1", 50 * second, 950 * second);
+      count("1", 50L * second, 950L * second);
       ticks(100 * second, 0, 0);
       waits.sample();
     }

@@ -48,7 +48,7 @@ final class DiskLag {
   private long lostNanos;
 
   DiskLag(Duration round) {
-    roundsInWindow = Math.max(1, (int) WINDOW.dividedBy(round));
+    roundsInWindow = (int) Math.ceilDiv(WINDOW.toMillis(), Math.max(1, round.toMillis()));
   }
 
   /**
