@@ -57,6 +57,7 @@ public final class LeaderTerm {
     this.peers = peers;
     this.division = division;
     this.term = term;
+    RatisRequests.keepPermitsAtAStepDown(division);
   }
 
   public long term() {

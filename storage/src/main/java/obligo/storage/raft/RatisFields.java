@@ -7,8 +7,13 @@ final class RatisFields {
   private RatisFields() {}
 
   static Object get(Object owner, String name) {
+    return get(owner.getClass(), owner, name);
+  }
+
+  /** The same for a field that a superclass declares. */
+  static Object get(Class<?> declaring, Object owner, String name) {
     try {
-      return field(owner, name).get(owner);
+      return field(declaring, name).get(owner);
     } catch (ReflectiveOperationException e) {
       throw missing(name, e);
     }
@@ -16,14 +21,14 @@ final class RatisFields {
 
   static void set(Object owner, String name, Object value) {
     try {
-      field(owner, name).set(owner, value);
+      field(owner.getClass(), name).set(owner, value);
     } catch (ReflectiveOperationException e) {
       throw missing(name, e);
     }
   }
 
-  private static Field field(Object owner, String name) throws NoSuchFieldException {
-    Field field = owner.getClass().getDeclaredField(name);
+  private static Field field(Class<?> declaring, String name) throws NoSuchFieldException {
+    Field field = declaring.getDeclaredField(name);
     field.setAccessible(true);
     return field;
   }
