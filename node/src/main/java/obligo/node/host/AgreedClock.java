@@ -1,18 +1,25 @@
 package obligo.node.host;
 
+import static java.util.Comparator.naturalOrder;
+import static java.util.Comparator.reverseOrder;
+
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 
 /**
- * The time of day that most of a process and its peers have reached, so that no one wrong clock
- * seals anything. A peer's reading is carried forward by the monotonic clock, and is known only to
- * within the time that its call took. Any thread may call it.
+ * The time of day that most of the machines of a process and its peers have reached, so that no one
+ * wrong clock seals anything. A peer's reading is carried forward by the monotonic clock, and is
+ * known only to within the time that its call took. Any thread may call it.
  */
 public final class AgreedClock {
   /** A process whose clock is provably further than this from the agreed one is reported. */
@@ -40,7 +47,9 @@ public final class AgreedClock {
    */
   record Moment(long nowMs, long offsetMs, long steadyForMs) {}
 
+  private final String self;
   private final List<Peer> peers;
+  private final UnaryOperator<String> machineOf;
   private final Function<String, CompletableFuture<Long>> ask;
   private final LongSupplier monotonicMs;
   private final LongSupplier ownMs;
@@ -48,11 +57,15 @@ public final class AgreedClock {
   private long steadySinceMs;
 
   AgreedClock(
+      String self,
       List<String> peers,
+      UnaryOperator<String> machineOf,
       Function<String, CompletableFuture<Long>> ask,
       LongSupplier monotonicMs,
       LongSupplier ownMs) {
     this.peers = peers.stream().map(Peer::new).toList();
+    this.self = self;
+    this.machineOf = machineOf;
     this.ask = ask;
     this.monotonicMs = monotonicMs;
     this.ownMs = ownMs;
@@ -80,8 +93,9 @@ public final class AgreedClock {
   /** The same, but where half the clocks say otherwise, the later of the two times. */
   public synchronized long laterMs() {
     long nowMs = monotonicMs.getAsLong();
-    List<Long> times = inOrder(ownMs.getAsLong(), reading -> nowMs + reading.leastOffsetMs);
-    return Math.max(nowMs(), times.get(times.size() / 2));
+    return Math.max(
+        nowMs(),
+        median(ownMs.getAsLong(), reading -> nowMs + reading.leastOffsetMs, reverseOrder()));
   }
 
   synchronized Moment now() {
@@ -118,24 +132,33 @@ public final class AgreedClock {
 
   private long agreedWith(long own) {
     long nowMs = monotonicMs.getAsLong();
-    // A millisecond is lost to rounding at each end.
+    // A millisecond is lost to rounding at each end. To lag costs only time, so the earlier counts.
     return Math.clamp(
         own,
-        median(own, reading -> nowMs + reading.leastOffsetMs - 2),
-        median(own, reading -> nowMs + reading.mostOffsetMs + 2));
+        median(own, reading -> nowMs + reading.leastOffsetMs - 2, naturalOrder()),
+        median(own, reading -> nowMs + reading.mostOffsetMs + 2, naturalOrder()));
   }
 
-  /** Of an even number, the earlier of the middle two: to lag costs only time. */
-  private long median(long own, ToLongFunction<Reading> time) {
-    List<Long> times = inOrder(own, time);
+  /** The processes of a machine read one clock, so together they have one vote. */
+  private long median(long own, ToLongFunction<Reading> time, Comparator<Long> order) {
+    Map<String, List<Long>> byMachine = new HashMap<>();
+    byMachine.put(machineOf.apply(self), new ArrayList<>(List.of(own)));
+    for (Peer peer : peers) {
+      if (peer.reading.isPresent()) {
+        byMachine
+            .computeIfAbsent(machineOf.apply(peer.name), _ -> new ArrayList<>())
+            .add(time.applyAsLong(peer.reading.get()));
+      }
+    }
+    List<Long> votes = new ArrayList<>();
+    byMachine.values().forEach(times -> votes.add(middleOf(times, order)));
+    return middleOf(votes, order);
+  }
+
+  /** Of an even number, the first of the middle two in that order. It sorts the list. */
+  private static long middleOf(List<Long> times, Comparator<Long> order) {
+    times.sort(order);
     return times.get((times.size() - 1) / 2);
-  }
-
-  private List<Long> inOrder(long own, ToLongFunction<Reading> time) {
-    List<Long> times = new ArrayList<>(List.of(own));
-    peers.forEach(peer -> peer.reading.ifPresent(it -> times.add(time.applyAsLong(it))));
-    times.sort(null);
-    return times;
   }
 
   private final class Peer {

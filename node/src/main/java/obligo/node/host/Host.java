@@ -162,7 +162,12 @@ public final class Host implements AutoCloseable {
     silences = new SilenceCalls(name, cluster, directory, lost.sparing(calls), clockCalls);
     clock =
         new AgreedClock(
-            peers(), clockCalls::timeAt, () -> System.nanoTime() / 1_000_000, timeOfDayMs);
+            name,
+            peers(),
+            process -> directory.process(process).machine(),
+            clockCalls::timeAt,
+            () -> System.nanoTime() / 1_000_000,
+            timeOfDayMs);
     refusals = new RefusalCalls(name, this::journal, clock, lost.sparing(calls));
     refusedTokens =
         new RefusedTokenCalls(

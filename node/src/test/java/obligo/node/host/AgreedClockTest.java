@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,6 +31,25 @@ class AgreedClockTest {
     assertThat(clock.complaint().isPresent()).isEqualTo(complains);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1000", "9000"})
+  void aMachineWithManyPeersHasOneVote(String wrong) {
+    ownMs = 5000;
+    AgreedClock clock = among(wrong, wrong, wrong, "5000");
+    clock.tend();
+    assertThat(clock.nowMs()).isEqualTo(5000);
+    assertThat(clock.laterMs()).isEqualTo(5000);
+    assertThat(clock.complaint()).isEmpty();
+  }
+
+  @Test
+  void onOneMachineEachProcessHasAVote() {
+    ownMs = 100;
+    AgreedClock clock = among(_ -> "local", "1000", "9000");
+    clock.tend();
+    assertThat(clock.nowMs()).isEqualTo(998);
+  }
+
   @Test
   void aLeapBetweenTwoReadingsIsNotFollowed() {
     ownMs = 1000;
@@ -53,10 +73,16 @@ class AgreedClockTest {
     assertThat(clock.laterMs()).isEqualTo(9000);
   }
 
-  /** Each peer is named after its time. */
+  /** Each peer is named after its time, and those of one name are on one machine. */
   private AgreedClock among(String... peers) {
+    return among(machine -> machine, peers);
+  }
+
+  private AgreedClock among(UnaryOperator<String> machineOf, String... peers) {
     return new AgreedClock(
+        "own",
         List.of(peers),
+        machineOf,
         peer ->
             peer.equals("down")
                 ? CompletableFuture.failedFuture(new IOException(peer))

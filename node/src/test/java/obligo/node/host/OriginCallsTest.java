@@ -35,7 +35,13 @@ class OriginCallsTest {
     List<String> asked = new ArrayList<>();
     var time =
         new SourceTime(
-            new AgreedClock(List.of(), _ -> new CompletableFuture<>(), () -> 0, () -> 3_000_000),
+            new AgreedClock(
+                "own",
+                List.of(),
+                it -> it,
+                _ -> new CompletableFuture<>(),
+                () -> 0,
+                () -> 3_000_000),
             Optional.of(origin),
             (peer, _, _) -> {
               asked.add(peer);

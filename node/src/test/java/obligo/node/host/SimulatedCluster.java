@@ -395,7 +395,9 @@ final class SimulatedCluster {
       untold = new UntoldRefusals(4096);
       clock =
           new AgreedClock(
+              "own",
               List.of(),
+              it -> it,
               _ -> new CompletableFuture<>(),
               time::nowMs,
               () -> START_MS + time.nowMs() + clockErrorMs);

@@ -52,7 +52,8 @@ class VerdictExpiryTest {
 
   private static VerdictExpiry expiry(int ownDay, CompletableFuture<Long> peersMs) {
     InstantSource own = InstantSource.fixed(day(ownDay));
-    var agreed = new AgreedClock(List.of("a", "b"), _ -> peersMs, () -> 0, own::millis);
+    var agreed =
+        new AgreedClock("own", List.of("a", "b"), it -> it, _ -> peersMs, () -> 0, own::millis);
     return new VerdictExpiry(Duration.ofDays(7), agreed, own);
   }
 
