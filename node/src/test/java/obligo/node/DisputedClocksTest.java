@@ -54,4 +54,34 @@ class DisputedClocksTest {
       Await.until("the post is saved", () -> post.get().statusCode() == 200);
     }
   }
+
+  @Test
+  void noRecordIsDatedByItsArrivalWhileHalfOfTheClocksAreSlow(@TempDir Path folder)
+      throws IOException {
+    Files.writeString(
+        folder.resolve("sources.json"),
+        "{'sources': [{'from': 'http', 'at': 'a', 'time': 'arrival'}]}".replace('\'', '"'));
+    var settings =
+        Settings.DEFAULT.withTimetable(new Timetable(System.currentTimeMillis() / 100, 0, true));
+    try (var cluster =
+        new LocalServers(folder, settings, "event ask()", List.of("a", "b", "c", "d"))) {
+      var leadMs = new AtomicLong();
+      List.of("a", "b").forEach(process -> cluster.startWithClockAhead(process, leadMs::get));
+      List.of("c", "d", "log-0", "log-1", "log-2").forEach(cluster::start);
+      cluster.awaitFirstSeats();
+      Supplier<HttpResponse<String>> post =
+          () ->
+              cluster.send(
+                  cluster
+                      .request("a", "/v1/nodes/a/events", cluster.token)
+                      .POST(BodyPublishers.ofString("{\"type\": \"ask\"}")));
+      Await.until("a post is saved", () -> post.get().statusCode() == 200);
+
+      leadMs.set(Duration.ofSeconds(-10).toMillis());
+      Await.until("posts are refused", () -> post.get().body().contains("clocks disagree"));
+
+      leadMs.set(0);
+      Await.until("the post is saved", () -> post.get().statusCode() == 200);
+    }
+  }
 }

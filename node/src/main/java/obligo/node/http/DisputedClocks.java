@@ -10,16 +10,21 @@ import obligo.sources.TopicRecords;
 /**
  * A process that hears only one other clock cannot tell which of the two is wrong. A record that is
  * too far ahead of just the earlier one may be good, so it must not be refused for good, or
- * dropped.
+ * dropped. And one that goes by its arrival cannot be dated.
  */
 final class DisputedClocks {
+  /** A time of arrival is taken to be right only to within this. */
+  private static final long MOST_DOUBT_OF_AN_ARRIVAL_MS = 1000;
+
   private DisputedClocks() {}
 
   /** For a post that has been read by the later clock. */
   static void requireTimely(LiveSource.Post post, Source source, AgreedClock clock) {
     long latestMs =
         post.records().stream().mapToLong(SourceRecord::timeMs).reduce(post.untilMs(), Math::max);
-    if (latestMs - clock.nowMs() > source.timing().maxAheadMs()) {
+    if (latestMs - clock.nowMs() > source.timing().maxAheadMs()
+        || (source.isByArrival()
+            && clock.laterMs() - clock.nowMs() > MOST_DOUBT_OF_AN_ARRIVAL_MS)) {
       throw problem();
     }
   }
