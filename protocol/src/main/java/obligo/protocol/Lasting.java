@@ -145,7 +145,12 @@ public sealed interface Lasting extends Frame {
    *
    * @param isRepeated whether some have had answers, from a store that has since been lost
    */
-  record Keep(Obligations obligations, List<Tag> tags, boolean isRepeated) implements ToSettler {}
+  record Keep(Obligations obligations, List<Tag> tags, boolean isRepeated) implements ToSettler {
+    /** In a batch that {@linkplain Obligations#takesTotals takes totals}, only marked rows do. */
+    public boolean takesTotals(int row) {
+      return obligations.takesTotals() && obligations.isDueAtEnd(row) && !obligations.needsAny(row);
+    }
+  }
 
   /** Ends obligations before their last epochs, since the log has their instances' verdicts. */
   record Release(Obligations obligations, List<Tag> tags) implements ToSettler {}

@@ -414,6 +414,12 @@ public final class AskedSources {
               && lookup.query() instanceof Query.Events
               && asked.takesAPrefixFrom(from)) {
             rows.setPrefixBits(rows.size() - 1, context.durability().prefixBits());
+          } else if (through < 0
+              && instance.takesTotals(lookup)
+              && instance.matchesOf(lookup) == 0) {
+            // A total that repeated some match could not be told from a new one.
+            rows.setTakesTotals();
+            rows.setDueAtEnd(rows.size() - 1, true);
           }
         }
       }

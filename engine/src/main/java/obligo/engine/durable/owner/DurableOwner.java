@@ -394,6 +394,7 @@ public final class DurableOwner {
     instance.hasOnlyNewEpochs = !arrival.isNewlyIncluded;
     var filter = new RepeatFilter(instances, sources, instance);
     arrival.matches.forEach(told -> filter.add(told.matches(), told.heard()));
+    instance.noteTotals();
   }
 
   /** Judges a row's instance, unless that has gone. Returns the work done. */

@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import obligo.engine.owner.RunningTotals;
 import obligo.language.Place;
 import obligo.logic.Formula;
 import obligo.logic.Residual;
@@ -207,6 +209,33 @@ final class StoredInstance {
             all.obligation(row), all.node(row), all.epoch(row), all.value(row), all.report(row));
       }
     }
+  }
+
+  /**
+   * Whether a lookup's settler may add up its matches. Its window must end with the trigger, since
+   * the end of a rule or a partition's loss can cut any later epochs off.
+   */
+  boolean takesTotals(Lookup lookup) {
+    return step == null && lookup.last() <= 0 && RunningTotals.suitASettler(rule, lookup);
+  }
+
+  /**
+   * Counts it as folded if some match may be a total, since no late event can be taken from one.
+   */
+  void noteTotals() {
+    if (residual == null
+        && matches.size() > RunningTotals.KEPT_APART
+        && lookups().stream()
+            .anyMatch(each -> takesTotals(each) && matchesOf(each) > RunningTotals.KEPT_APART)) {
+      residual = new Residual(rule.formula(), anchor());
+      isChanged = true;
+    }
+  }
+
+  long matchesOf(Lookup lookup) {
+    return IntStream.range(0, matches.size())
+        .filter(row -> matches.obligation(row) == lookup.slot())
+        .count();
   }
 
   static long slotAndNode(Matches matches, int row) {

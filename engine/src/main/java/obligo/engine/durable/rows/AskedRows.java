@@ -3,6 +3,7 @@ package obligo.engine.durable.rows;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,10 +26,14 @@ public final class AskedRows {
   private static final Matches NONE = new Matches();
   private static final int ROWS_OF_A_HOT_KEY = 32;
 
+  private record Addressee(int participant, boolean takesTotals) {}
+
   private final DurableContext context;
   private final int[] nodes;
   private final Runnable whenChanged;
-  private final Map<Integer, Part> byParticipant = new TreeMap<>();
+  private final Map<Addressee, Part> parts =
+      new TreeMap<>(
+          Comparator.comparingInt(Addressee::participant).thenComparing(Addressee::takesTotals));
 
   public AskedRows(DurableContext context, int[] nodes) {
     this(context, nodes, () -> {});
@@ -44,21 +49,25 @@ public final class AskedRows {
   /** It is an error to add one after {@link #ask}. */
   public Row add(
       Question question, long keyHigh, long keyLow, Values arguments, long from, long to) {
-    return add(question, keyHigh, keyLow, 0, arguments, from, to);
+    return add(question, keyHigh, keyLow, 0, /* takesTotals= */ false, arguments, from, to);
   }
 
-  /** The same for a key's prefix, which only this very node may be asked. */
+  /** The same for a key's prefix, or for totals, which only this very node may be asked. */
   public Row add(
       Question question,
       long keyHigh,
       long keyLow,
       int prefixBits,
+      boolean takesTotals,
       Values arguments,
       long from,
       long to) {
     boolean isGroup = nodes.length > 1;
     int participant = isGroup ? context.peers().routerOf(keyHigh, context.layout()) : nodes[0];
-    Part part = byParticipant.computeIfAbsent(participant, _ -> new Part());
+    Part part = parts.computeIfAbsent(new Addressee(participant, takesTotals), _ -> new Part());
+    if (takesTotals) {
+      part.batch.setTakesTotals();
+    }
     Question asked = question;
     if (isGroup && question.need() != Need.EVENTS) {
       // A hub would add up the counts of nodes, which have a cursor each.
@@ -74,15 +83,15 @@ public final class AskedRows {
 
   /** Those that a verdict waits for are urgent. */
   public void ask(boolean isUrgent) {
-    byParticipant.forEach(
-        (participant, part) -> {
+    parts.forEach(
+        (addressee, part) -> {
           if (isUrgent) {
             part.batch.setUrgent();
           } else if (hasAHotKey(part.batch)) {
             part.batch.setPatient();
           }
           if (part.dropped < part.rows.size()) {
-            part.inquiry = context.peers().ask(participant, part.batch, part);
+            part.inquiry = context.peers().ask(addressee.participant(), part.batch, part);
           }
         });
   }
@@ -96,29 +105,29 @@ public final class AskedRows {
   }
 
   public void cancel() {
-    byParticipant.values().forEach(part -> part.inquiry.cancel());
+    parts.values().forEach(part -> part.inquiry.cancel());
   }
 
   /** Whether all who were asked have said something, and for some node all through an epoch. */
   public boolean areAnsweredByAny(long last) {
-    return byParticipant.values().stream()
+    return parts.values().stream()
         .allMatch(
             part -> part.through.most() >= 0 && part.needsNoneAfter(part.through.most(), last));
   }
 
   /** Whether a node has answered all that the rows ask of it, through an epoch. */
   public boolean areAnsweredBy(int node, long last) {
-    return byParticipant.values().stream()
+    return parts.values().stream()
         .allMatch(part -> part.needsNoneAfter(part.through.at(node), last));
   }
 
   /** The {@link Weight} of all their matches. */
   public long found() {
-    return byParticipant.values().stream().mapToLong(part -> part.weight).sum();
+    return parts.values().stream().mapToLong(part -> part.weight).sum();
   }
 
   public List<Gap> gaps() {
-    return byParticipant.values().stream().flatMap(part -> part.gaps.stream()).toList();
+    return parts.values().stream().flatMap(part -> part.gaps.stream()).toList();
   }
 
   /** One obligation. */

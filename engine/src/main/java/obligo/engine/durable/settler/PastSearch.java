@@ -279,6 +279,7 @@ final class PastSearch {
                   key.high(),
                   key.low(),
                   key.prefixBits(),
+                  nodes.length == 1 && stored.batch().takesTotals(row),
                   batch.arguments(row),
                   from(row),
                   Math.min(batch.to(row), last)));
