@@ -34,4 +34,4 @@ A `distinct`, `min` or `max` keeps a count of each value in its window. A slot w
 
 ## Still open
 
-One judgement of a stored instance reads all its open steps, and cannot be interrupted. Each 10,000 of them stall the node for 0.2 to 0.5 s at a time, and the store then rests for up to 0.2 s. No test shows it.
+One judgement of a stored instance reads all its open steps, and cannot be interrupted. Each 10,000 of them stall the node for 0.2 to 0.5 s at a time, and the store then rests for up to 0.2 s. `PileUpTest.andBesideTenTimesTheOpenStepsOfOneInstance` is expected to fail. A slow disk [no longer makes a step long](../what-piles-up.md#a-steps-time).

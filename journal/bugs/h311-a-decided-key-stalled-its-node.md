@@ -15,7 +15,7 @@ Found by a model that tested the limits of release 0.3.0.
 **Options that were weighed, and not built.**
 
 - A compaction of the range drops the deleted rows for good. But each file of the first level spans all digests, so a key whose instances end one by one would have the whole level rewritten every few seconds.
-- An owner could name the rows for which it has had needless matches. That would also end [what is open](#still-open). But a row may go only once a saved cursor covers the news, or an owner with an older store would miss matches. So the settler would need the same list, and a new frame.
+- An owner could name the rows for which it has had needless matches. That would also end [the other rows](#the-other-rows-of-decided-instances). But a row may go only once a saved cursor covers the news, or an owner with an older store would miss matches. So the settler would need the same list, and a new frame.
 - A settler could join the epoch again, and delete what matches. A row that has only a prefix of its key may have matched falsely in an earlier session, and nothing would show that.
 
 **Result.** In the reproduction the short rule stays 0.2 s behind. The node uses 1 to 2 s of processor time in 10 s, where it used 11.
@@ -24,7 +24,10 @@ Found by a model that tested the limits of release 0.3.0.
 
 **Cost.** A put into a remembered range takes two seeks. Each table remembers up to 8,192 ranges, of about 200 bytes each. A new leader walks each run once more. No format or message changed.
 
-## Still open
+## The other rows of decided instances
 
-H311-rest: a row goes early only if one match at one node has satisfied it, or if its window has no end. Other rows of decided instances stay until their windows end: those of counts and sums, those at a large group's keepers, and those of an alternative that was not needed.
-Each later event with their key visits them, and tells their owner. That work is counted, so short rules go on, but the node's other stored instances can be late. `DecidedRowsTest.soDoThoseOfACountThatHasBeenReached` is expected to fail.
+That left the rows of counts and sums, of states, of a large group's keepers, and of an alternative that was not needed. They stayed until their windows ended, and each later event with their key visited them.
+
+To release every such row would nearly double the bytes of a stored instance that is decided early, and most keys never come again. So an owner counts the rows that it leaves behind under each key (`BusyKeys`), and from the ninth on releases them, as it does those with no last epoch. That needs no new frame.
+
+`DecidedRowsTest` and `PileUpTest` show it. It costs a row and a release for each such obligation. The counts are in the heap, and begin again after 16,384 keys or a failover, so a key leaves eight more rows each time.

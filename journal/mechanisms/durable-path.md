@@ -21,10 +21,10 @@ Otherwise a cluster with no lasting rule and no long look-back never opens a sto
 | --- | --- | --- | --- |
 | `INSTANCES` | open instance, and each of its steps | its epoch, entry and rule, as in the pending set | its trigger, its matches, and its residual once it has 16 matches |
 | `DEADLINES` | 64 neighbouring entries of a rule, and node that they wait for | the node, the epoch whose silence could decide them, and the first entry | a bitmap |
-| `RELEASES` | decided instance, and node that keeps an obligation of it with no last epoch | the node and the instance | its trigger, until the node has saved the release |
+| `RELEASES` | decided instance, and node that keeps an obligation of it with no last epoch, or with a busy key | the node and the instance | its trigger, until the node has saved the release |
 | `OBLIGATIONS`, `STATE_OBLIGATIONS` | obligation asked of this node | the key's digest, the owner, the instance and the slot | the question, the window and the arguments |
 | `EVENTS` | event of this node, and index that a long look-back reads | the key's digest, the index, the epoch and the position | the event, if a rule tests or reports its fields |
-| `PROGRESS` | peer, or name | | cursors and gaps. Slots, questions and indexes get their stored numbers here, by their content. A trigger, report, event or set of arguments with 2,048 characters of text or more is kept here once, for all its rows |
+| `PROGRESS` | peer, or name | | cursors, each gap that a row still reads, and the matches that wait for room for their steps. Slots, questions and indexes get their stored numbers here, by their content. A trigger, report, event or set of arguments with 2,048 characters of text or more is kept here once, for all its rows |
 
 ## Long look-backs
 
@@ -38,7 +38,7 @@ An owner sends each node its obligations once, in the order of their instances. 
 matches and gaps through this epoch. Each answer moves the cursor. The settler searches the past of a new batch as it does for any other, and then
 passes each new event through a filter, and looks up the few that may have a row. It does the same for each key of a state that is set.
 
-A gap, a close or a change of rules makes the owner judge all its stored instances again, 1,024 in a step.
+A close or a change of rules makes the owner judge all its stored instances again, 1,024 in a step. So does a gap, [if it can bring a verdict forward](../bugs/h313-old-gaps.md).
 
 ## Groups
 
@@ -126,7 +126,7 @@ On 12 nodes, with all its rules and 300,000 holds, all 1,313,068 verdicts were r
 - A long count or sum [keeps running totals](../folding-matches-as-they-come.md), but its settler reads every match in its window for each batch.
 - A long look-back at a group can be read from the journal, and so can one that is asked together with a long look-back into a state.
 - Only lasting instances leave the pending set for [the log's shelf](verdict-records.md#the-shelf). Any other takes about 4 bytes in the heaps of its owner and of the log, and a new owner fetches all of those.
-- The monitor's own thread reads the store, about 1,024 rows for each task in a step. On a slow disk that does not fit in the page cache, that delays all the node's rules.
-- One step reads all the rows of a key, or after a gap or a `restate` all those about states. One answer holds all the past matches of a batch, however many there are.
+- The monitor's own thread reads the store, about 1,024 rows for each task in a step. It reads fewer on a slow disk.
+- A gap, and the `restate` after it, visit all rows about states. One answer holds all the past matches of a batch, however many there are.
 - Damage is found when a row is read, compacted or fetched. Nothing reads a follower's store just to check it.
 - `status` counts about 2,000 of the stored instances that wait for a late node, and no more.

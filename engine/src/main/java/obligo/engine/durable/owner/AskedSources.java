@@ -45,6 +45,7 @@ public final class AskedSources {
   private final KeyDigest digest;
   private final Divisions divisions;
   private final RowSummary summary;
+  private final WaitingMatches waiting;
   private final BusyKeys busyKeys = new BusyKeys();
 
   /** No stored instance was of an earlier epoch when that was last looked up, or has been since. */
@@ -68,6 +69,7 @@ public final class AskedSources {
     this.instances = instances;
     digest = context.newDigest();
     divisions = new Divisions(context);
+    waiting = new WaitingMatches(context, instances);
     Progress.HEARD.forEach(
         context.tables(),
         (in, number) -> {
@@ -82,6 +84,10 @@ public final class AskedSources {
 
   public Collection<AskedSource> all() {
     return byNumber.values();
+  }
+
+  WaitingMatches waiting() {
+    return waiting;
   }
 
   Collection<AskedSource> active() {
@@ -272,6 +278,7 @@ public final class AskedSources {
    * only if their key is busy.
    */
   void ended(StoredInstance instance) {
+    waiting.end(instance);
     for (Lookup lookup : instance.lookups()) {
       List<AskedSource> place = mayBeReleased(lookup) ? of(instance, lookup) : List.of();
       if (lookup.last() == Epochs.FOREVER
@@ -320,7 +327,7 @@ public final class AskedSources {
 
   /** The first epoch that any stored instance may yet ask about, other than for a new step. */
   long firstOwedEpoch() {
-    long first = Epochs.FOREVER;
+    long first = waiting.firstEpoch();
     for (AskedSource asked : all()) {
       long ofTheUnanswered = firstReadFrom(asked.heard().firstIncomplete());
       first = Math.min(first, Math.min(ofTheUnanswered, asked.heard().firstOwedEpoch()));

@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import obligo.engine.durable.rows.DurableContext;
+import obligo.engine.durable.rows.Weight;
 import obligo.engine.explain.Recollection;
 import obligo.engine.owner.Waits;
 import obligo.logic.Residual;
@@ -54,6 +55,9 @@ public final class DurableOwner {
     final List<Told> matches = new ArrayList<>(1);
 
     boolean isNewlyIncluded;
+
+    /** Whether a deadline or one of its steps calls for a judgement. */
+    boolean isDue;
   }
 
   /** One row's matches in one news, and how far it had been answered before that. */
@@ -176,6 +180,8 @@ public final class DurableOwner {
     if (!isConsistent()) {
       return work;
     }
+    work += sources.waiting().sweep(budget);
+    sources.waiting().takeDue(nowMs).forEach(steps.forerunners()::wake);
     int left = budget;
     for (InstanceId id; left > 0 && (id = steps.forerunners().takeWoken()) != null; ) {
       left -= judge(instances.get(id));
@@ -197,9 +203,9 @@ public final class DurableOwner {
         + Math.max(reviewed.size(), judgeDue(byId.keySet(), byId::get, budget));
   }
 
-  /** When a review that it owes can go on. */
+  /** When it next has instances to judge that no news calls for. */
   public long reviewAtMs() {
-    return review.dueMs();
+    return Math.min(review.dueMs(), sources.waiting().dueMs());
   }
 
   /** Nothing will call for them again, so those that it has no time for come before a cut. */
@@ -210,7 +216,7 @@ public final class DurableOwner {
       if (work < budget) {
         work += judge(rows.apply(id));
       } else {
-        var _ = arrivingFor(id);
+        arrivingFor(id).isDue = true;
       }
     }
     return Math.max(work, Math.min(due.size(), budget));
@@ -226,6 +232,9 @@ public final class DurableOwner {
 
   /** Counts instances before this one that wait for a node which is behind an epoch. */
   public void countWaits(long epoch, InstanceId end, Waits waits) {
+    for (InstanceId id : sources.waiting().instances()) {
+      waits.addCostly(context.plans().inForceAt(id.epoch()).rule(id.rule()).source().name(), 1);
+    }
     int left = MOST_COUNTED;
     for (AskedSource asked : sources.all()) {
       if (asked.heard().cursor().through().least() < epoch) {
@@ -267,7 +276,7 @@ public final class DurableOwner {
 
   private void countWait(InstanceId id, AskedSource asked, long epoch, Waits waits) {
     StoredInstance instance = instances.get(id);
-    if (instance == null) {
+    if (instance == null || sources.waiting().hasHorizon(instance)) {
       return;
     }
     List<StoredInstance> rows = new ArrayList<>(steps.of(instance).values());
@@ -377,14 +386,19 @@ public final class DurableOwner {
         continue;
       }
       add(next.getValue(), instance);
-      if (instance.step == null) {
+      if (sources.waiting().hasHorizon(instance)
+          && !instance.isChanged
+          && !next.getValue().isDue
+          && !next.getValue().isNewlyIncluded) {
+        work += instance.matches.size() / Weight.WORK_A_ROW; // All its news waits.
+      } else if (instance.step == null) {
         woken.merge(instance.rule.source().name(), 1, Integer::sum);
         work += judge(instance) - 1;
       } else {
         if (instance.isChanged) {
           instances.put(instance);
         }
-        var _ = arrivingFor(instance.instance());
+        arrivingFor(instance.instance()).isDue = true;
       }
     }
     return work;

@@ -108,6 +108,10 @@ final class Forerunners {
     }
   }
 
+  void wake(InstanceId instance) {
+    woken.add(instance);
+  }
+
   /** An instance that is to be judged again, if there is one. */
   @Nullable InstanceId takeWoken() {
     return woken.pollFirst();

@@ -64,6 +64,7 @@ final class Judge {
   private final InstanceTable instances;
   private final StoredSteps steps;
   private final Deadlines deadlines;
+  private final WaitingMatches waiting;
   private final Evaluator evaluator = new Evaluator();
   private final StoredFacts known;
   private final Facts facts;
@@ -88,6 +89,7 @@ final class Judge {
     this.instances = instances;
     this.steps = steps;
     this.deadlines = deadlines;
+    waiting = sources.waiting();
     known = new StoredFacts(context, instances.reports(), sources, steps.forerunners());
     facts = known.facts;
   }
@@ -97,6 +99,7 @@ final class Judge {
     paths.took(WorkPath.STORE);
     standInsBefore = facts.workOnStandIns();
     moved = null;
+    waiting.giveNext(instance);
     Map<StoredSteps.Subject, StoredInstance> ownSteps =
         instance.rule.steps().isEmpty() ? Map.of() : steps.askedOf(instance);
     Function<StoredSteps.Subject, @Nullable StoredInstance> stepOf =
@@ -118,6 +121,11 @@ final class Judge {
       steps.end(instance);
     } else {
       write(instance, ownSteps.values());
+      if (waiting.hasHorizon(instance)
+          && waiting.admit(
+              instance, known.awaited.stream().anyMatch(each -> each.row().step != null))) {
+        steps.forerunners().wake(instance.id);
+      }
     }
     return decision;
   }
@@ -285,10 +293,11 @@ final class Judge {
 
   private void foldIfLarge(
       StoredInstance instance, Function<StoredSteps.Subject, @Nullable StoredInstance> stepOf) {
-    if (moved != null
-        || isInDoubt(instance)
-        || matchesOf(instance)
-            < Math.max(LEAST_MATCHES_TO_FOLD, 2 * instance.matchesAfterFolding)) {
+    boolean isLarge =
+        waiting.hasHorizon(instance)
+            || matchesOf(instance)
+                >= Math.max(LEAST_MATCHES_TO_FOLD, 2 * instance.matchesAfterFolding);
+    if (moved != null || isInDoubt(instance) || !isLarge) {
       return;
     }
     StoredFolding.fold(instance, known, paths);

@@ -103,6 +103,8 @@ final class RepeatFilter {
         return;
       }
       given.put(place, (int) news.value(at));
+    } else if (sources.waiting().keeps(instance, lookup, news, at)) {
+      return;
     }
     instance.isChanged = true;
     instances

@@ -196,7 +196,11 @@ final class StoredFacts {
   private void addCursors(
       StoredInstance row, Lookup lookup, int slot, AskedRows.@Nullable Row early) {
     List<AskedSource> place = sources.of(row, lookup);
-    long to = Math.min(row.to(lookup), lastChance);
+    long last = Math.min(row.to(lookup), lastChance);
+    long to = Math.min(last, sources.waiting().horizonOf(row, lookup));
+    if (to < last) {
+      place.forEach(source -> awaited.add(new Awaited(row, lookup, source, last)));
+    }
     GroupFrontier group;
     if (early != null) {
       group = early.frontier();

@@ -76,7 +76,13 @@ public enum Progress {
   UNFILED('y'),
 
   /** From version 10: the {@code RowSummary}. */
-  SUMMARY('z');
+  SUMMARY('z'),
+
+  /** From version 10: the horizons of the {@code WaitingMatches}. */
+  HORIZON('m'),
+
+  /** From version 10: the {@code WaitingMatches}. */
+  WAITING('M');
 
   private final byte letter;
 
