@@ -113,6 +113,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 
 - [Instances that stay open for days](the-durable-path.md)
 - [Making every rule durable](every-rule-durable.md)
+- [What piles up, and a step's time](what-piles-up.md)
 - [Trimming each journal by its own claims](trimming-each-journal.md)
 - [The state store on real processes](the-state-store-on-real-processes.md)
 - [A backlog of lasting instances](a-backlog-of-lasting-instances.md)

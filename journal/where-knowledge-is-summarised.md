@@ -13,7 +13,7 @@ No further way to a false verdict was found then. The simulator later showed one
 | `Lookup.waitsForAllNodesAlike` | Each node's own deadline | Only plain counts. All else gets lanes by default. |
 | `Report.merge`, `EpochTotal` | Single events of an epoch | Only if every use of the atom is one summary of one field, and the owner tests nothing. Order against the trigger is tested by the settler first. |
 | `Facts.heard`, `LateNodes` | Punctual nodes | All forms, since every late node is listed. A new slot starts as unanswered. |
-| `NodeGaps`, and the sets of `LateNodes` | Nothing | All forms. A reader that ignored a stretch's set would take its gap to be at every node. `EvaluatorTest` compares them with single gaps. |
+| `NodeGaps`, and the sets of `LateNodes` | Nothing | All forms. `SlotFacts.gapsAround` gives the shared gaps of only the epochs that its caller names. A reader that ignored a stretch's set would take its gap to be at every node. `EvaluatorTest` compares them with single gaps. |
 | `NodeCounts` | Nothing for events | It refuses sums of events. With sums of a state, the whole place counts as late. |
 | `Folding` | Settled epochs | All forms. It cuts at the least watermark, turns a gap into "unknown", and divides no total. |
 
@@ -69,14 +69,18 @@ No further way to a false verdict was found then. The simulator later showed one
 | `GroupFrontier`, `KeepersFrontiers` | Nothing | The rows that both keepers have told the same, until either's next news. `KeepersFrontiersTest` compares them with a naive twin. |
 | `Crossings`, `AskedSources.active` | Deadlines that no member has passed, and sources with no news | A mistake would delay. A new monitor reads all, and each save stirs all. |
 | `PastSearch` | Questions to closed members alone | A member counts as answered only by the hubs' coverage or its own. |
-| `Deadlines`, `Judge.setDeadlines` | Wake-ups | A mistake would delay. A gap or a change of rules reviews all rows. |
+| `Deadlines`, `Judge.setDeadlines` | Wake-ups | A mistake would delay. A close or a change of rules reviews all rows, and so does a gap unless `RowSummary` says that it can bring no verdict forward. |
+| `HeardGaps`, `RowSummary` | Old gaps | Only those before the first epoch that any stored row reads. A later row is told all its gaps with its first answer. |
+| `WaitingMatches` | Matches beyond a horizon | All forms: those epochs are unanswered. The journals keep what their steps will read. |
+| `Differences`, `RepeatFilter` | Values that a key had already | A node leaves out only a value that it knew in the epoch before. An owner leaves out only the row's own last value. |
+| `BusyKeys` | Obligations of decided instances | They are released only once the log has their verdicts. |
 | `StoredFolding` | Spent matches | Read only through the residual. With no deadline, the epochs from the trigger's on stay apart. |
 | `ShareFilter`, `FilterRollout` | Keys with no row | A row's past is searched only once its filter is in force. Gaps are not filtered. |
 | `RecentKeys`, `SoughtKeys` | The search of a new row's past | Only for events, in epochs for which every member has fed every key. |
 | Prefixes | Most of a key | They match too much, never too little, and a witness is checked. |
 | `Feed.skipSilence`, `SatisfiedRows` | Silent epochs, and satisfied rows | Only with no match or gap since the cursor, and only once the owner has saved the match. |
-| `KeyTotals` | Epochs of matches | One whole window at one node. |
-| `EventHistory.gaps` | Which index has the gap | See below. |
+| `KeyTotals` | Epochs of matches | One whole window at one node. A stored row takes totals only of a window that ends with its trigger, and then counts as folded. |
+| `EventHistory.gaps` | Which index has the gap, and a window's later gaps | See below. Later gaps are left out only for a row that needs one match or takes totals, which reads its window as a whole. Order against the trigger divides that in three. |
 
 **The lead on `EventHistory.gaps`.** It reports one index's unknown epochs for a whole batch. Those are either real gaps, which all indexes share, or epochs that the journal has dropped.
 No instance in the heap whose rule has waited for its history reads a dropped epoch, so the gap touches none of their windows. The settler would report the same gap without the store.
