@@ -31,3 +31,10 @@ That left the rows of counts and sums, of states, of a large group's keepers, an
 To release every such row would nearly double the bytes of a stored instance that is decided early, and most keys never come again. So an owner counts the rows that it leaves behind under each key (`BusyKeys`), and from the ninth on releases them, as it does those with no last epoch. That needs no new frame.
 
 `DecidedRowsTest` and `PileUpTest` show it. It costs a row and a release for each such obligation. The counts are in the heap, and begin again after 16,384 keys or a failover, so a key leaves eight more rows each time.
+
+## Still open
+
+H311-rest: the obligation of a step is not released before its last epoch. Our first version did release it. But a step can end while its instance stays open, and by reading, an owner with an older store could then miss the match that had ended it. No run showed that.
+The same reading holds for a step with no last epoch, which has always been released. It needs a store that goes back by less than a heartbeat, and was not tried.
+
+`DecidedRowsTest.andThoseOfSteps` is expected to fail.

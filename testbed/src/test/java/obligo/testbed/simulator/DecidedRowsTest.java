@@ -7,10 +7,12 @@ import static obligo.testbed.simulator.StoringCluster.CAPTURE;
 import static obligo.testbed.simulator.StoringCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import obligo.backtest.Budget;
+import obligo.golden.KnownBug;
 import obligo.model.Verdict;
 import obligo.protocol.Lasting.Share;
 import obligo.state.MemoryStateStore;
@@ -60,8 +62,15 @@ class DecidedRowsTest {
     assertThat(rows.getAsLong()).isLessThanOrEqualTo(Share.COPIES * FEW);
   }
 
+  @Test
+  @KnownBug(value = "H311-rest", fails = "rows of decided steps")
+  void andThoseOfSteps() {
+    String formula = "some[0,0] l: leg at a then count[0,1h](capture(id == l.ref) at b) >= 2";
+    assertThat(rowsLeftBy(formula, 2)).as("rows of decided steps").isLessThanOrEqualTo(FEW);
+  }
+
   private static long rowsIn(MemoryStateStore store) {
-    return store.rows(Table.OBLIGATIONS) + store.rows(Table.STATE_OBLIGATIONS);
+    return (long) store.rows(Table.OBLIGATIONS) + store.rows(Table.STATE_OBLIGATIONS);
   }
 
   private static long rowsLeftBy(String formula, int captures) {
@@ -73,7 +82,9 @@ class DecidedRowsTest {
             return 8;
           }
         };
-    run.seal(A, Collections.nCopies(INSTANCES, events(AUTH, 1, 2).getFirst()));
+    var triggers = new ArrayList<>(Collections.nCopies(INSTANCES, events(AUTH, 1, 2).getFirst()));
+    triggers.addAll(events(StoringCluster.LEG, 1, 2));
+    run.seal(A, triggers);
     run.idle(200);
     assertThat(rowsIn(run.cluster.stores().of(B))).isEqualTo(INSTANCES);
 

@@ -293,9 +293,13 @@ public final class AskedSources {
     return lookup.last() > 0;
   }
 
-  /** A single node deletes an obligation itself, once that has had the one match that it needs. */
+  /**
+   * A single node deletes an obligation itself, once that has had the one match that it needs. That
+   * of a step must stay: its instance may still be open, so an older store could need its matches.
+   */
   private static boolean isLeftBehind(StoredInstance row, Lookup lookup, List<AskedSource> place) {
-    return (place.size() > 1 || !row.isSatisfied(lookup, Epochs.FOREVER))
+    return row.step == null
+        && (place.size() > 1 || !row.isSatisfied(lookup, Epochs.FOREVER))
         && place.stream().anyMatch(it -> it.heard().cursor().through().most() < row.to(lookup));
   }
 
