@@ -44,6 +44,8 @@ A hub needs a grant for each epoch, and [longer grants were tried](u10-grants-th
 
 ## Mended
 
+Epochs that wait for an absent node [keep to their room](small-epochs-overfilled-their-room.md), and so does [much of a hub's memory](a-hubs-memory-had-no-bound.md).
+
 Nested long windows, the matches of a global sum, long counts over a busy key and very many deadlines in one epoch: see [Folding matches as they come](../folding-matches-as-they-come.md).
 
 ## What did not reproduce

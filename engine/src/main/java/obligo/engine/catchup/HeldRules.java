@@ -35,6 +35,9 @@ final class HeldRules {
 
   private static final int LEAST_HELD_BYTES = 2;
 
+  /** What an epoch takes in the pending set without its instances. */
+  private static final int EPOCH_BYTES = 400;
+
   private static final int RELEASES_A_TURN = 8;
 
   /** A heavy rule waits for another that is at most so far behind, and has so lately moved. */
@@ -79,6 +82,9 @@ final class HeldRules {
   private long bytes;
   private long releases;
 
+  /** The most that any one rule has lately had waiting. */
+  private int epochs;
+
   HeldRules(SlowLanes lanes, InstanceRoom room, Function<Rule, Integer> typeOf) {
     this.typeOf = typeOf;
     this.lanes = lanes;
@@ -91,6 +97,7 @@ final class HeldRules {
     if (!lanes.isEmpty() || !queues.isEmpty()) {
       queues.values().removeIf(queue -> queue.runs.isEmpty());
       lanes.forEachOverdue((rule, _) -> queues.computeIfAbsent(rule, _ -> new Queue(nowMs)));
+      epochs = queues.values().stream().mapToInt(queue -> queue.runs.size()).max().orElse(0);
     }
   }
 
@@ -147,7 +154,7 @@ final class HeldRules {
    * The heap that they take, here and in the pending set, as a part of the room for open instances.
    */
   double partOfTheRoom() {
-    return room.partTakenBy(bytes);
+    return room.partTakenBy(bytes + (long) EPOCH_BYTES * epochs);
   }
 
   double partTakenBy(long instances) {
@@ -177,6 +184,7 @@ final class HeldRules {
     ArrayDeque<HeldRun> runs = queues.computeIfAbsent(rule, _ -> new Queue(nowMs)).runs;
     if (runs.isEmpty() || runs.getLast().epoch != epoch) {
       runs.add(new HeldRun(epoch));
+      epochs = Math.max(epochs, runs.size());
     }
     HeldRun run = runs.getLast();
     bytes -= run.bytes();

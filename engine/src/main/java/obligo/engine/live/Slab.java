@@ -44,6 +44,9 @@ final class Slab implements InstanceHolder {
   /** An alarm must be able to name each. */
   static final int MOST_INSTANCES = 1 << SlabBatch.INSTANCE_BITS;
 
+  /** Its own objects and arrays with no instance, and its epochs in the pending set. */
+  private static final int EMPTY_BYTES = 1_500;
+
   private static final int ENTRY = 0;
   private static final int SLOT = 1;
   private static final int INDEX = 2;
@@ -184,7 +187,8 @@ final class Slab implements InstanceHolder {
   @Override
   public long bytes() {
     long bytes =
-        (long) Integer.BYTES
+        EMPTY_BYTES
+            + (long) Integer.BYTES
                 * (rows.length + links.length + (metAt == null ? 3L : 5L) * path.length)
             + triggerBytes()
             + kept.bytes();

@@ -10,7 +10,6 @@ import java.util.List;
 import obligo.backtest.Budget;
 import obligo.backtest.Capacity;
 import obligo.engine.heap.HeapShare;
-import obligo.golden.KnownBug;
 import obligo.model.Event;
 import obligo.testbed.load.Scales;
 import obligo.testbed.oracle.Dice;
@@ -66,7 +65,6 @@ class WeighedMonitorsTest {
   }
 
   @Test
-  @KnownBug(value = "no bound", fails = "the owner's bytes")
   void epochsThatWaitForAnAbsentNodeStayWithinTheirShare() {
     long heap = HEAP / 4;
     String rule = "rule r on r: req at a expect eventually[0,5] ack(k == r.k) at s";
