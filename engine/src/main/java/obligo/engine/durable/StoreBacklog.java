@@ -17,7 +17,12 @@ import obligo.protocol.InstanceId;
 final class StoreBacklog {
   private static final int STORE_STOPPED_MS = 15_000;
 
-  /** A source has stopped if it has stored nothing for so long, and is slow if rows wait longer. */
+  private static final int SOURCE_STOPPED_MS = 120_000;
+
+  /** A source may have been away between two of its moves, so it must fall behind in several. */
+  private static final long MOST_COUNTED_EPOCHS = IngestGate.MOST_LEAD_EPOCHS / 3;
+
+  /** A ledger that leaps or sends a history makes no source slow that answers sooner than this. */
   private static final int SLOW_SOURCE_MS = 30_000;
 
   private static final int REVIEW_EVERY_MS = 500;
@@ -27,23 +32,27 @@ final class StoreBacklog {
     private InstanceId end = InstanceId.firstOf(0);
     private long movedAtMs = Long.MIN_VALUE;
 
-    /** In epochs, since it last stopped. One that returns with a backlog is not slow for that. */
-    private long least;
+    /** By how many epochs it was behind when it last moved, and how many of those count. */
+    private long epochs;
 
+    private long counted;
     private InstanceId awaited = InstanceId.firstOf(0);
     private long awaitedSinceMs;
 
     boolean hasGrownMuch(InstanceId stored, InstanceId saved, long nowMs) {
-      long epochs = saved.epoch() - stored.epoch();
-      boolean hadStopped = movedAtMs <= nowMs - SLOW_SOURCE_MS;
-      least = hadStopped ? epochs : Math.min(least, epochs);
-      movedAtMs = end.isBefore(stored) || !stored.isBefore(saved) ? nowMs : movedAtMs;
-      end = stored;
+      if (end.isBefore(stored) || !stored.isBefore(saved)) {
+        long now = Math.max(0, saved.epoch() - stored.epoch());
+        counted = Math.clamp(counted + Math.min(now - epochs, MOST_COUNTED_EPOCHS), 0, now);
+        epochs = now;
+        end = stored;
+        movedAtMs = nowMs;
+      }
       if (!stored.isBefore(awaited)) {
         awaited = saved;
         awaitedSinceMs = nowMs;
       }
-      return epochs - least > IngestGate.MOST_LEAD_EPOCHS
+      return counted > IngestGate.MOST_LEAD_EPOCHS
+          && movedAtMs > nowMs - SOURCE_STOPPED_MS
           && awaitedSinceMs <= nowMs - SLOW_SOURCE_MS;
     }
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import obligo.backtest.Budget;
+import obligo.backtest.Capacity;
 import obligo.engine.NodeMonitor;
 import obligo.engine.gate.IngestGate;
 import obligo.model.Verdict;
@@ -30,6 +31,17 @@ class OutrunStoresTest {
     assertThat(refused).isPositive();
     assertThat(shortage(cluster)).isEqualTo(IngestGate.Shortage.STORES);
     assertThat(cluster.hasRoom(A, events(ACK, 1, _ -> 0))).as("other events are taken").isTrue();
+  }
+
+  /** Unchecked, the asked journal would keep 4,800 epochs that the ledger has sent. */
+  @Test
+  void soIsOneThatOutrunsTheNodeThatItAsks() {
+    var cluster = new SmallCluster(List.of("a", "s"), RULE, Budget.DEFAULT);
+    cluster.failOver(S, Capacity.ONE_CORE.withCores(0.0015));
+
+    assertThat(offer(cluster, 50, 6_000, S)).isPositive();
+
+    assertThat(cluster.nextEpoch(A) - cluster.virtual.journal(S).first()).isLessThan(3_000);
   }
 
   @Test

@@ -146,9 +146,10 @@ class SlicedEpochTest {
   @ValueSource(strings = {"[0,864000]", ""})
   void successorsGoOnFromThePartThatIsStored(String window) {
     String chain =
-        "on r: req at a expect some%s c: ack(k == r.k) at s then eventually%s req(k == c.k) at s";
+        "on r: req at a expect some%s c: ack(k == r.k) at s then eventually%s req(k == c.k) at s"
+            .formatted(window, window);
     int count = 800;
-    String rules = LATER + copies(20, "chain", chain.formatted(window, window));
+    String rules = LATER + copies(20, "chain", chain);
     var cluster = new SmallCluster(List.of("a", "s"), rules, Budget.forHeap(HEAP / 8));
     cluster.seal(0, events(REQ, count, i -> i));
     cluster.seal(0, events(ACK, 1, _ -> 0));
