@@ -43,8 +43,12 @@ A store takes some tens of thousands of instances a second, and a ledger can sta
 `StoreBacklog` now has the events of long rules refused, with a reason that names the stores, in two cases:
 
 - The node's own store has been busy, still gets on, and the ledger is 600 epochs ahead of what is declared.
-- A node that it asks still gets on, has kept rows waiting for 30 s, and has fallen 600 epochs further behind than it has been since it last stopped. So one that returns from an absence with a backlog has nobody refused.
+- A node that it asks still gets on, has kept rows waiting for 30 s, and has fallen 600 epochs behind. At most 200 count between two of its answers, so one that returns from an absence with a backlog has nobody refused.
+
+Our first try called a node stopped after 30 s without an answer, and began to count anew. But a slow one in the simulator answered only about every 40 s, and fell 6,000 epochs behind with no refusal.
 
 We thought of refusing as soon as the heap is short. That gains other rules nothing, since their events come in the same batches, and it would refuse a ledger during every long catch-up.
 
 **The store is no faster.** The reproduction of H5 with 400 rules would have to store 62 million instances in 75 s to take all its holds. It passes by its other condition, a refusal for want of room.
+
+Its other half, with texts of 4,000 characters, needs 21 epochs a second and gets about that. It passed twice, once before this work, and ran out of time once beside a compiler, at 150,900 of 155,788 holds. Half of its four cores are idle, so it waits for each acknowledgement. `ByteWriter.writeText` had a sixth of the node's samples, and now copies a long text in bulk. We did not measure that gain apart.

@@ -5,10 +5,13 @@ import java.io.OutputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** A growing run of bytes, for a {@link ByteReader} to read back. */
 public final class ByteWriter {
+  private static final int LONG_TEXT = 256;
+
   static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final int MAX_VARINT_BYTES = 10;
@@ -88,6 +91,14 @@ public final class ByteWriter {
    */
   public void writeText(String text) {
     writeVarint(text.length());
+    if (text.length() >= LONG_TEXT) {
+      // These all work on many characters at once. Any that is not ASCII becomes a question mark.
+      byte[] plain = text.getBytes(StandardCharsets.US_ASCII);
+      if (text.equals(new String(plain, StandardCharsets.ISO_8859_1))) {
+        writeRaw(plain, 0, plain.length);
+        return;
+      }
+    }
     reserve(text.length());
     int ascii = 0;
     for (; ascii < text.length() && text.charAt(ascii) < 0x80; ascii++) {
