@@ -17,7 +17,7 @@ A model did this work, by reading. No process was seen to die of the sums below.
 | Option | |
 | --- | --- |
 | Fixed smaller shares at a hub | A router that is [short of room for fed keys](a-router-that-is-behind.md) makes a backlog much dearer, and mostly only one of the three needs any. Not built |
-| **Each has what the others leave** | Chosen. `HubRooms` hears what each router and the global rules take. Global rules always have 4% of the heap, and a router a 32nd of its room |
+| **Each has what the others leave** | Chosen. `HubRooms` hears what each router and the global rules take. Global rules always have 4% of the heap, a router has an eighth of its room, and routers together can take back half |
 | Smaller buffers in a small heap | The log's files would be under 100 kB, and 10 MiB of them do not go with the files. Not built |
 | **Take the buffers off the heap before it is divided** | Chosen. With 256 MiB and three journals the other shares are a quarter smaller. From 1,200 MiB nothing changes |
 
@@ -41,7 +41,7 @@ A rule whose facts exceed the whole room now stops reading, gives what verdicts 
 
 To ask only up to a horizon would waste no reading. But a reader that is complete up to its horizon looks complete, and a retired rule's instances end `undecided` on that sign. Stopping needs no such care, but for one thing: a stopped rule must not take its batch's later coverage, nor be written to a checkpoint.
 
-**The cost.** A rule that needed between a quarter and about two thirds of the heap used to run, and now waits. It holds journals back meanwhile. A rule of `on start` has no such bound yet.
+**The cost.** A rule that needed between a quarter and about two thirds of the heap used to run, and now waits. That quarter is divided among the partitions that the process leads. It holds journals back meanwhile. A rule of `on start` has no such bound yet.
 
 ## Matches for an owner that does not read
 

@@ -77,6 +77,10 @@ class HeapAccountTest {
 
     assertThat(lane.bytes()).isEqualTo(1_600);
     assertThat(rooms.ofGlobalRules()).isEqualTo(2_100);
+
+    own.noteTaken(0);
+    rooms.noteTakenByGlobalRules(2_700);
+    assertThat(lane.bytes()).as("greedy rules stop no search").isEqualTo(1_350);
   }
 
   private static long ofANode(ProcessHeap heap) {

@@ -9,8 +9,8 @@ import java.util.function.LongSupplier;
  * one of them needs much, so each may have what the others leave. Any thread may call it.
  */
 public final class HubRooms {
-  /** A router always has one part in so many of its room, or it could not get on at all. */
-  public static final int LEAST_PART = 32;
+  /** A router always has one part in so many of its room, so that no other can stop it. */
+  private static final int LEAST_PART = 8;
 
   /** The room of one router, for its batches and for the fed keys that it lends that to. */
   public final class OfARouter {
@@ -24,7 +24,8 @@ public final class HubRooms {
     public long bytes() {
       synchronized (HubRooms.this) {
         long all = share.getAsLong();
-        long borrowed = Math.max(0, ofGlobalRules - ownOfGlobalRules(all));
+        // Global rules must give back what they have borrowed beyond half.
+        long borrowed = Math.clamp(ofGlobalRules - ownOfGlobalRules(all), 0, all / 2);
         long free = all - borrowed - (takenByRouters() - takenBytes);
         return Math.clamp(free, all / equals / LEAST_PART, all / equals);
       }

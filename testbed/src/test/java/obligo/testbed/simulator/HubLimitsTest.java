@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import obligo.backtest.Budget;
 import obligo.backtest.Capacity;
 import obligo.engine.NodeMonitor;
@@ -69,13 +70,21 @@ class HubLimitsTest {
 
     cluster.virtual.leader(A).orElseThrow().pause(20_000);
     var random = new SplittableRandom(1);
+    List<Event> last = List.of();
     for (int epoch = 0; epoch < 200; epoch++) {
-      endEpoch(cluster, List.of(), amounts(random, 8_000, 100));
+      List<Event> some = amounts(random, 4_000, 100);
+      endEpoch(
+          cluster,
+          List.of(),
+          Stream.concat(some.stream(), last.stream().map(HubLimitsTest::negated)).toList());
+      last = some;
       assertThat(hubBytes(cluster)).as("the hub's bytes").isLessThan(mostBytes);
     }
 
+    // The sums are 0 only if each match counts once.
+    endEpoch(cluster, List.of(), last.stream().map(HubLimitsTest::negated).toList());
     IntStream.range(0, 300).forEach(_ -> endEpoch(cluster, List.of(), List.of()));
-    assertThat(cluster.verdictsOf("r")).hasSize(100).containsOnly(Verdict.BROKEN);
+    assertThat(cluster.verdictsOf("r")).hasSize(100).containsOnly(Verdict.MET);
   }
 
   @Test
@@ -165,11 +174,7 @@ class HubLimitsTest {
     for (int epoch = 0; epoch < 700; epoch++) {
       List<Event> atB = amounts(random, 100, 1);
       cluster.seal(B, atB);
-      cluster.seal(
-          C,
-          atB.stream()
-              .map(each -> new Event(ACK, new long[] {0, -each.words()[1]}, Event.NO_TEXTS))
-              .toList());
+      cluster.seal(C, atB.stream().map(HubLimitsTest::negated).toList());
       cluster.seal(A, List.of());
       cluster.virtual.runFor(10);
       if (epoch == 650) {
@@ -299,6 +304,10 @@ class HubLimitsTest {
         .mapToObj(
             i -> new Event(ACK, new long[] {i % keys, random.nextLong(1L << 62)}, Event.NO_TEXTS))
         .toList();
+  }
+
+  private static Event negated(Event ack) {
+    return new Event(ACK, new long[] {ack.words()[0], -ack.words()[1]}, Event.NO_TEXTS);
   }
 
   private static void endEpoch(SmallCluster cluster, List<Event> atA, List<Event> atB) {
