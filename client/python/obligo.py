@@ -34,6 +34,9 @@ _SLOWEST_BYTES_A_SECOND = 8 << 10
 # A later post would tell the source that its writer has passed the time of one that is held up.
 _HELD_UP_S = 0.5
 
+# A writer with a run file tries for so long to learn of a wrong token or name before its service goes on.
+_START_S = 1
+
 # A process answers within 6 s, and then reports a read's progress every 2 s.
 _READ_TIMEOUT_S = 10
 
@@ -213,10 +216,11 @@ class Writer:
     It begins where the node says that the writer stands. `until` is the writer's last saved promise, or None.
     """
 
-    def __init__(self, client: Client, node: str, name: str):
+    def __init__(self, client: Client, node: str, name: str, patience: Optional[float] = None):
         self._client, self._node, self._name = client, node, name
         self._lock = threading.Lock()
-        self._stand_at(client._ask(_path(node, "writers", name), {}, None, time.monotonic() + client._patience))
+        deadline = time.monotonic() + (client._patience if patience is None else patience)
+        self._stand_at(client._ask(_path(node, "writers", name), {}, None, deadline))
 
     def _stand_at(self, position: dict) -> None:
         self._next: int = position["next"]
@@ -249,6 +253,45 @@ class _Write(NamedTuple):
     is_last: bool
 
 
+class _RunFile:
+    """Says that a writer runs or has crashed, or up to which `until` it stopped in good order, or that it is "new".
+
+    The node cannot keep this, since a run may begin and crash without ever reaching it.
+    """
+
+    def __init__(self, path: "str | os.PathLike"):
+        self._path = pathlib.Path(path)
+        self._running = f"running {uuid.uuid4()}"
+        self.found = self._read()
+        self._write(self._running)
+
+    def stopped_at(self) -> Optional[datetime.datetime]:
+        try:
+            return datetime.datetime.fromisoformat(self.found or "").astimezone(datetime.timezone.utc)
+        except ValueError:
+            return None
+
+    def note_stop(self, until: datetime.datetime) -> None:
+        # Otherwise another run has begun beside this one.
+        if self._read() == self._running:
+            self._write(until.isoformat())
+
+    def note_loss(self) -> None:
+        if not (self._read() or "").startswith("running"):
+            self._write("running, or it has lost a record since it stopped")
+
+    def _read(self) -> Optional[str]:
+        try:
+            return self._path.read_text(encoding="utf-8", errors="replace").strip()
+        except FileNotFoundError:
+            return None
+
+    def _write(self, text: str) -> None:
+        with self._path.open("w", encoding="utf-8") as file:
+            print(text, file=file, flush=True)
+            os.fsync(file.fileno())
+
+
 class WallClockWriter:
     """One writer of an exact source, which gives each record the present time. Threads may share it.
 
@@ -256,8 +299,8 @@ class WallClockWriter:
     whose records it may have lost is a gap. `time_key` and `unit` are as the source's "time" and "unit".
     Only the process that made it can use it, since a fork does not copy that thread.
 
-    `idle_since` is your word that this writer has had nothing to record since then, which so is no gap. If it has
-    run before, that counts only if it is what the last run's `close` returned, and so never after a crash.
+    `run_file` names a file of this writer's own, and is your word that there is nothing to record from a `close`
+    until the next start, which so is no gap. With one, the writer also starts while the cluster is away.
     """
 
     def __init__(
@@ -268,37 +311,67 @@ class WallClockWriter:
         time_key: str = "ts",
         unit: Optional[str] = None,
         heartbeat: float = 0.2,
-        idle_since: Optional[datetime.datetime] = None,
+        run_file: "str | os.PathLike | None" = None,
     ):
         if unit is not None and unit not in _DIGITS_BELOW_MICROSECONDS:
             raise ValueError(f"unit must be None or one of {', '.join(_DIGITS_BELOW_MICROSECONDS)}")
-        self._writer = Writer(client, node, name)
+        self._run_file = None if run_file is None else _RunFile(run_file)
+        self._client, self._node, self._name = client, node, name
         self._time_key, self._unit, self._heartbeat = time_key, unit, heartbeat
         self._changed = threading.Condition()
         self._waiting: collections.deque = collections.deque()
         self._waiting_bytes = 0
-        self._latest = self._writer.until or _UNIX_EPOCH
+        self._latest = self._run_file and self._run_file.stopped_at() or _UNIX_EPOCH
         self._ticked = -math.inf
         self._is_open = True
         self._is_ending = False
+        self._has_stopped_well = False
         self._failure: Optional[BaseException] = None
         self._has_posted = False
         self._pid = os.getpid()
         # Forked processes share this byte, and set it when they have had to refuse a record.
         self._fork_has_lost = mmap.mmap(-1, 1)
-        # Records up to this time may be lost. Nobody knows what an earlier run had yet to send.
-        self._lost_until = None if self._writer.until in (None, idle_since) else self._tick()
-        if idle_since and not self._writer.until:
-            self._save(b"", min(idle_since, self._tick()))
-        self._save(b"", self._tick())
+        # Records up to this time may be lost.
+        self._lost_until: Optional[datetime.datetime] = None
+        self._began = self._tick()
+        self._is_placed = False
+        if self._run_file:
+            with contextlib.suppress(Unavailable):
+                self._find_place(_START_S)
+        else:
+            # Nothing else would show the next run that this one has been.
+            self._find_place(client._patience)
+            self._begin()
         self._thread = threading.Thread(target=self._run, name=f"obligo-writer-{name}", daemon=True)
         self._thread.start()
+
+    def _find_place(self, patience: float) -> None:
+        writer = Writer(self._client, self._node, self._name, patience)
+        last_run = self._run_file and self._run_file.found
+        with self._changed:
+            self._writer, self._is_placed = writer, True
+            self._began = max(self._began, (writer.until or _UNIX_EPOCH) + _MICROSECOND)
+            self._latest = max(self._latest, self._began)
+            # Nobody knows what a run that did not stop in good order had yet to send.
+            if last_run not in ((writer.until.isoformat(),) if writer.until else (None, "new")):
+                self._lose(self._began - _MICROSECOND)
+
+    def _begin(self) -> None:
+        while not self._is_placed:
+            try:
+                self._find_place(self._client._patience)
+            except Unavailable as failure:
+                _LOG.warning("writer %s keeps its records, and goes on trying to begin: %s", self._name, failure)
+        if self._run_file and self._run_file.found == "new" and not self._writer.until:
+            self._save(b"", _UNIX_EPOCH + datetime.timedelta(seconds=1))
+        self._save(b"", self._began)
 
     def __enter__(self) -> "WallClockWriter":
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self.close()
+    def __exit__(self, exception: Optional[type], *_: object) -> None:
+        # An exception may have come between a deed and its record.
+        self._close(False, is_in_good_order=exception is None)
 
     def write(self, *records: dict) -> concurrent.futures.Future:
         """Gives the records the time of this call. The future completes once they are saved, or with `Refused`.
@@ -307,9 +380,14 @@ class WallClockWriter:
         """
         if os.getpid() != self._pid:
             self._fork_has_lost[0] = 1
+            if self._run_file:
+                self._run_file.note_loss()
             raise _forked()
         with self._changed:
             if not self._is_open:
+                self._lose(self._tick())
+                if self._run_file:
+                    self._run_file.note_loss()
                 raise self._failure or ValueError("the writer is closed")
             at = self._tick()
             stamp = {self._time_key: self._spelling(at)}
@@ -323,22 +401,26 @@ class WallClockWriter:
                 self._changed.wait_for(lambda: self._waiting_bytes < _BUFFER_BYTES or not self._is_open)
             return saved
 
-    def close(self, last: bool = False) -> Optional[datetime.datetime]:
-        """Waits until all is saved, or raises `Unavailable` after the client's patience. Returns its last `until`.
+    def close(self, last: bool = False) -> None:
+        """Waits until all is saved, or raises `Unavailable` after the client's patience.
 
         `last` ends this name for good, so that the node stops waiting for it, and no gap is left.
         """
+        self._close(last, is_in_good_order=True)
+
+    def _close(self, last: bool, is_in_good_order: bool) -> None:
         if os.getpid() != self._pid:
             if last:
                 raise _forked()
-            return None
+            return
         with self._changed:
             if self._is_open:
+                self._has_stopped_well = is_in_good_order
                 self._add(b"", self._tick(), last)
                 self._is_ending = last
             self._is_open = False
             self._changed.notify_all()
-        self._thread.join(min(self._writer._client._patience, threading.TIMEOUT_MAX))
+        self._thread.join(min(self._client._patience, threading.TIMEOUT_MAX))
         if self._thread.is_alive():
             raise Unavailable("some records are not saved yet")
         if self._failure:
@@ -346,7 +428,9 @@ class WallClockWriter:
         if last and not self._is_ending:
             self._save(b"", self._tick(), last)
             self._is_ending = True
-        return self._writer.until
+        with self._changed:
+            if self._run_file and self._has_stopped_well and not (self._is_in_a_gap() or self._fork_has_lost[0]):
+                self._run_file.note_stop(self._writer.until or _UNIX_EPOCH)
 
     def _tick(self) -> datetime.datetime:
         """The present time, which never goes back. What the clock leaps over is a gap, since it may yet come."""
@@ -379,13 +463,15 @@ class WallClockWriter:
         writes: list = []
         most_bytes = _POST_BYTES
         try:
+            if self._run_file:
+                self._begin()
             while writes := self._take(most_bytes):
                 began = time.monotonic()
                 self._send(writes)
                 was_slow = time.monotonic() - began > _POST_TIMEOUT_S
                 most_bytes = _POST_BYTES_AFTER_A_SLOW_ONE if was_slow else min(2 * most_bytes, _POST_BYTES)
         except BaseException as failure:
-            _LOG.error("writer %s has stopped: %s", self._writer._name, failure)
+            _LOG.error("writer %s has stopped: %s", self._name, failure)
             with self._changed:
                 self._failure, self._is_open = failure, False
                 writes += self._waiting

@@ -337,6 +337,10 @@ public final class Ledger implements AutoCloseable {
     await(backlog::isEmpty, patience);
   }
 
+  void flushWithPatience() {
+    flush(endpoints.patience());
+  }
+
   /**
    * Flushes, with the endpoints' patience, and stops. It throws a failure that no other call has.
    * The node itself stays open.
@@ -346,7 +350,7 @@ public final class Ledger implements AutoCloseable {
     try {
       synchronized (this) {
         if (!failureThrown) {
-          flush(endpoints.patience());
+          flushWithPatience();
         }
       }
     } finally {

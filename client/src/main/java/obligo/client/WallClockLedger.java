@@ -1,5 +1,6 @@
 package obligo.client;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Epochs never go back. If the clock does, the open epoch lasts until the clock has caught up,
  * and its events are saved meanwhile as usual. If it misses a whole epoch, because it was paused or
- * the clock stepped forward, it declares a gap, as it does after a restart. While the clock is
+ * the clock stepped forward, it declares a gap, as it does after a crash. While the clock is
  * further ahead than its {@link ClockBounds} allow, it ends no epoch and refuses events.
  *
  * <p>Nobody waits for room in the buffer with this object's lock, or before the event has its
@@ -72,6 +73,7 @@ public final class WallClockLedger implements AutoCloseable {
   private final GuardedClock clock;
   private final Ticker ticker;
   private final Duration skew;
+  private final RunFile runFile;
 
   /** A second caller of {@link #close} waits here until the first has flushed. */
   private final Object closing = new Object();
@@ -110,7 +112,8 @@ public final class WallClockLedger implements AutoCloseable {
 
   /** Seals an epoch only when told to {@link #tick}, or when an event shows that it is over. */
   WallClockLedger(
-      Ledger ledger, Timetable timetable, InstantSource clock, ClockBounds bounds, Ticker ticker) {
+      Ledger ledger, Timetable timetable, InstantSource clock, ClockBounds bounds, Ticker ticker, RunFile runFile) {
+    this.runFile = runFile;
     this.ledger = ledger;
     this.timetable = timetable;
     this.clock = new GuardedClock(clock, ticker, bounds.step());
@@ -122,7 +125,13 @@ public final class WallClockLedger implements AutoCloseable {
       ticker.sleep(untilEndOf(present));
     }
     latestSeen = epochAt(requireTime());
-    if (latestSeen >= 0 || !ledger.position().equals(Position.START)) {
+    if (runFile.stoppedAt(ledger.position())) {
+      if (ledger.position().epoch() < latestSeen) {
+        var unused = ledger.endThrough(latestSeen - 1, Batch.End.SEAL, ledger::enqueue);
+      }
+      // The service's states may have ended with its process.
+      needsRestate = true;
+    } else if (latestSeen >= 0 || !ledger.position().equals(Position.START)) {
       missUntil(latestSeen);
     }
   }
@@ -139,6 +148,27 @@ public final class WallClockLedger implements AutoCloseable {
   /** The same for clocks that are better or worse than {@linkplain ClockBounds#usual usual}. */
   public static WallClockLedger start(
       Ledger ledger, Timetable timetable, InstantSource clock, ClockBounds bounds) {
+    return start(ledger, timetable, clock, bounds, RunFile.NONE);
+  }
+
+  /**
+   * The same, but with no gap if the last run ended with {@link #stop}. The file is this node's
+   * own, and is your word that there is nothing to record from then until this call returns. It is
+   * marked before the ledger is opened, so a start that fails makes the next one leave a gap.
+   */
+  public static WallClockLedger resume(
+      Path runFile, Supplier<Ledger> open, Timetable timetable, InstantSource clock) {
+    return resume(runFile, open, timetable, clock, ClockBounds.usual(timetable.epochLength()));
+  }
+
+  public static WallClockLedger resume(
+      Path runFile, Supplier<Ledger> open, Timetable timetable, InstantSource clock, ClockBounds bounds) {
+    RunFile taken = RunFile.take(runFile);
+    return start(open.get(), timetable, clock, bounds, taken);
+  }
+
+  private static WallClockLedger start(
+      Ledger ledger, Timetable timetable, InstantSource clock, ClockBounds bounds, RunFile runFile) {
     var check = new ClockCheck(clock, bounds.skew());
     ledger.check(check);
     if (check.lead().compareTo(bounds.step()) > 0) {
@@ -146,7 +176,7 @@ public final class WallClockLedger implements AutoCloseable {
           "this clock is %d s ahead of the nodes', and would end the future as a gap. Mend it, and start again"
               .formatted(check.lead().toSeconds()));
     }
-    var started = new WallClockLedger(ledger, timetable, clock, bounds, Ticker.SYSTEM);
+    var started = new WallClockLedger(ledger, timetable, clock, bounds, Ticker.SYSTEM, runFile);
     Daemons.start("ledger-clock", started::keepTime);
     return started;
   }
@@ -255,18 +285,49 @@ public final class WallClockLedger implements AutoCloseable {
   public void close() {
     synchronized (closing) {
       if (!closed) {
-        endAndFlush();
+        endAndFlush(false);
+      }
+    }
+  }
+
+  /**
+   * Closes it in good order, once the service has recorded all that it has done. The open epoch
+   * stays open, and {@link #resume} goes on from there.
+   */
+  public void stop() {
+    synchronized (closing) {
+      if (!closed) {
+        endAndFlush(true);
+        synchronized (this) {
+          Position at = ledger.position();
+          // A restatement with no events is saved only with its epoch's next batch.
+          if (!missedPart && (at.epoch() != restatedEpoch || at.offset() > 0)) {
+            runFile.noteStop(at);
+          }
+        }
       }
     }
   }
 
   /** It flushes without this object's lock, which a callback on the ledger's thread may need. */
-  private void endAndFlush() {
+  private void endAndFlush(boolean staysOpen) {
     try (ledger) {
       synchronized (this) {
         closed = true;
         endPastEpochsUnlessHalted();
-        send(Batch.End.GAP);
+        if (!staysOpen) {
+          send(Batch.End.GAP);
+        } else if (!events.isEmpty()) {
+          send(Batch.End.MORE);
+        }
+      }
+      if (staysOpen) {
+        // Closing passes over a failure that has been thrown before.
+        try {
+          ledger.flushWithPatience();
+        } finally {
+          ledger.abort();
+        }
       }
     } catch (Refused e) {
       // A try with resources cannot take the very exception that its body has thrown.
@@ -407,6 +468,8 @@ public final class WallClockLedger implements AutoCloseable {
   /** Makes the present epoch the open one, for a caller who is to add to it. Returns the time. */
   private Instant catchUp() {
     if (closed) {
+      missedPart = true;
+      runFile.noteLoss();
       throw new Unavailable("the ledger was closed");
     }
     Instant now = requireTime();

@@ -4,6 +4,7 @@ import static obligo.client.StubJournal.paid;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.client.WallClockLedger.Timetable;
@@ -23,6 +25,7 @@ import obligo.model.Event;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class WallClockLedgerTest {
@@ -30,6 +33,7 @@ class WallClockLedgerTest {
 
   private final StubJournal journal = new StubJournal();
   @AutoClose private final StubProcess node = new StubProcess(journal);
+  private RunFile runFile = RunFile.NONE;
   private long nowMillis;
   private long oversleptMillis;
   private long clockErrorMillis;
@@ -50,6 +54,58 @@ class WallClockLedgerTest {
     }
     assertThat(saved())
         .containsExactly("0 SEAL [0, 99]", "1 SEAL [100]", "2 SEAL []", "3 SEAL []", "4 GAP []");
+  }
+
+  @Test
+  void aStopInGoodOrderLeavesNoGap(@TempDir Path folder) {
+    var _ = stopAfterAnEventAt50(folder);
+    try (WallClockLedger ledger = resumeAt(350, folder)) {
+      assertThat(ledger.needsRestate()).isTrue();
+      recordAt(ledger, 360);
+      tickAt(ledger, 400);
+    }
+    assertThat(saved()).containsExactly("0 MORE [50]", "0-2 SEAL []", "3 SEAL [360]", "4 GAP []");
+  }
+
+  @Test
+  void butARunThatNeverReachedItsNodeDoes(@TempDir Path folder) {
+    var _ = stopAfterAnEventAt50(folder);
+    Supplier<Ledger> failing =
+        () -> {
+          throw new Unavailable("nobody answers");
+        };
+    assertThatThrownBy(
+            () -> WallClockLedger.resume(folder.resolve("run"), failing, TIMETABLE, InstantSource.system()))
+        .isInstanceOf(Unavailable.class);
+    resumeAt(350, folder).close();
+    assertThat(saved()).containsExactly("0 MORE [50]", "0-2 GAP []", "3 GAP []");
+  }
+
+  @Test
+  void andSoDoesAnEventAfterTheStop(@TempDir Path folder) {
+    WallClockLedger stopped = stopAfterAnEventAt50(folder);
+    assertThatThrownBy(() -> recordAt(stopped, 60)).isInstanceOf(Unavailable.class);
+    resumeAt(350, folder).close();
+    assertThat(saved()).containsExactly("0 MORE [50]", "0-2 GAP []", "3 GAP []");
+  }
+
+  @Test
+  void andAStopInAnEpochThatWasMissedInPart(@TempDir Path folder) {
+    resumeAt(50, folder).stop();
+    resumeAt(350, folder).close();
+    assertThat(saved()).containsExactly("0-2 GAP []", "3 GAP []");
+  }
+
+  private WallClockLedger stopAfterAnEventAt50(Path folder) {
+    WallClockLedger ledger = resumeAt(-1, folder);
+    recordAt(ledger, 50);
+    ledger.stop();
+    return ledger;
+  }
+
+  private WallClockLedger resumeAt(long millis, Path folder) {
+    runFile = RunFile.take(folder.resolve("run"));
+    return startAt(millis);
   }
 
   @Test
@@ -519,7 +575,7 @@ class WallClockLedgerTest {
                 .join();
             nowMillis = endMillis;
           }
-        });
+        }, runFile);
   }
 
   private void tickAt(WallClockLedger ledger, long millis) {

@@ -12,6 +12,8 @@ import obligo.node.deployment.Deployment;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The exact writers of the Python client. */
 @Timeout(120)
@@ -176,30 +178,86 @@ class PythonWritersTest {
         .containsExactly("1 0 False", "2 1 True", "3 2 False", "4 0 False");
   }
 
+  /** Starts a writer with a run file, and returns once its first post is saved. */
+  private static final String WITH_A_RUN_FILE =
+      NODE
+          + """
+          import contextlib, pathlib, tempfile
+          folder = tempfile.TemporaryDirectory()
+          file = pathlib.Path(folder.name, "run")
+          def start(client=client):
+              return obligo.WallClockWriter(client, "a", "w", heartbeat=100, run_file=file)
+          """;
+
   @Test
-  void aWriterThatWasIdleSinceItClosedLeavesNoGapButOneThatCrashedDoes() throws IOException {
+  void aStopInGoodOrderLeavesNoGapButACrashDoes() throws IOException {
     String program =
         """
-        start = lambda since: obligo.WallClockWriter(client, "a", "w", heartbeat=100, idle_since=since)
-        closed = start(None).close()
-        start(closed)
-        start(closed)
+        with start():
+            pass
+        start().write({}).result()
+        start().close()
         """;
-    assertThat(PythonClientTest.outputOf(NODE + program))
-        .containsExactly("1 0 False", "2 0 False", "3 0 False", "4 0 True");
+    assertThat(PythonClientTest.outputOf(WITH_A_RUN_FILE + program))
+        .containsExactly(
+            "1 0 False", "2 0 False", "3 0 False", "4 1 False", "5 0 True", "6 0 False");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "with contextlib.suppress(KeyError), start(): raise KeyError",
+        "w = start(); w.close()\nwith contextlib.suppress(ValueError): w.write({})",
+        "w = start(); w.close(); start(obligo.Client('http://127.0.0.1:1', 't'))",
+        "w = start(); start(obligo.Client('http://127.0.0.1:1', 't')); w.close()",
+        "start().close(); file.write_text('2020-01-01T00:00:00+00:00')",
+        "start().close(); file.write_text('new')",
+        "start().close(); file.write_text('')",
+        "start().close(); file.unlink()"
+      })
+  void soDoesAnythingThatMayHaveLostARecord(String before) throws IOException {
+    assertThat(PythonClientTest.outputOf(WITH_A_RUN_FILE + before + "\nstart().close()"))
+        .containsExactly("1 0 False", "2 0 False", "3 0 True", "4 0 False");
   }
 
   @Test
-  void aNewWriterBeginsWhenItsIdlenessDid() throws IOException {
+  void andAFirstRunThatNeverReachedItsNode() throws IOException {
+    String program =
+        """
+        file.write_text("new")
+        start(obligo.Client("http://127.0.0.1:1", "token")).write({})
+        start().close()
+        """;
+    assertThat(PythonClientTest.outputOf(WITH_A_RUN_FILE + program))
+        .containsExactly("1 0 True", "2 0 False");
+  }
+
+  @Test
+  void aWriterStartsWhileTheClusterIsAwayAndLosesNothing() throws IOException {
+    String program =
+        """
+        start().close()
+        serve, Process.do_GET = Process.do_GET, lambda self: self.answer(503)
+        with start() as writer:
+            saved = writer.write({})
+            Process.do_GET = serve
+            saved.result()
+        """;
+    assertThat(PythonClientTest.outputOf(WITH_A_RUN_FILE + program))
+        .containsExactly("1 0 False", "2 0 False", "3 0 False", "4 1 False", "5 0 False");
+  }
+
+  @Test
+  void aNewCopyVouchesForAllThePast() throws IOException {
     String program =
         """
         save = Process.do_POST
-        Process.do_POST = lambda self: (print("until=2020-" in self.path), save(self))
-        since = datetime.datetime(2020, 1, 1, tzinfo=datetime.timezone.utc)
-        obligo.WallClockWriter(client, "a", "w", heartbeat=100, idle_since=since)
+        Process.do_POST = lambda self: (print("until=1970-" in self.path), save(self))
+        file.write_text("new")
+        start().write({}).result()
         """;
-    assertThat(PythonClientTest.outputOf(NODE + program))
-        .containsExactly("True", "1 0 False", "False", "2 0 False");
+    assertThat(PythonClientTest.outputOf(WITH_A_RUN_FILE + program))
+        .containsExactly("True", "1 0 False", "False", "2 0 False", "False", "3 1 False");
   }
 
   @Test
