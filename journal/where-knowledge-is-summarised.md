@@ -95,7 +95,7 @@ So the lead is harmless there. But stored instances do outlive the epochs that t
 | `OutgrownRules` | All that comes after a rule has stopped reading | Its coverage stops too, so later epochs are unanswered. No checkpoint is made from it, and no instance ends for its rule's retirement meanwhile. |
 | `KeptPast`, and the floors of stored steps | Epochs before a floor | Events there are unknown. **A state there reads as off**, so this rests on `StepReach` alone. No case was found in which it reads too little. |
 | `LateGossip`, `LateIndex` | Fields of old late events | One with no fields may match anything. |
-| `Boundary` | Late events that cross no boundary | A form that is not a plain window has one at each epoch. |
+| `Boundary` | Late events that cross no boundary | A form that is not a plain window has one at each epoch. A twin crosses none, so counts and sums have one for twins over all their epochs. |
 | `Relocation` | Nothing | It moves only exact events in unfolded facts. The rest stay doubted. |
 
 ## Not read

@@ -34,12 +34,15 @@ Neither answer seemed slow, since a post arrives only when it is read. And a dou
 
 **Triggers that preceded a copy were `undecided`, as if they had come late,** whatever their keys, if their rule tests `before` or `after`. The manual's rule against double refunds does. `LateTriggers` gave them up because a late event's place in its epoch is unknown, but these have their places. It now passes them over, and `LateMatches` doubts those that the copy can match. `TwinPostsTest` has the cases.
 
-## Still open: the original alone would decide (twin-at-an-edge)
+## The original alone would decide (twin-at-an-edge)
 
-A copy is said to have happened up to an epoch earlier. So it doubts every instance that it matches and whose window begins in its epoch, or that tests order there, even where its original proves the verdict. A payment that is sent again in the epoch of its sale makes `eventually[0,5s] paid(...)` `undecided`, which was `met` before the mark.
+**Fixed, as the end of this page says.** A copy was said to have happened up to an epoch earlier. So it doubts every instance that it matches and whose window begins in its epoch, or that tests order there, even where its original proves the verdict. A payment that is sent again in the epoch of its sale makes `eventually[0,5s] paid(...)` `undecided`, which was `met` before the mark.
 Monitors cannot tell a copy from an event that arrived in an outage, which has no original beside it. The cure is a kind of mark of its own, which changes the journal and what monitors pass on.
 
 A model showed on real processes that the same mark misleads in the first epoch of a new version of the rules. The copy may then have happened under the former version, so it gets `undecided` from a rule that has been removed, though its original has no such instance. Three epochs later it gets none.
 To take a copy beside an equal event for one of its own epoch was weighed, and left: a source by arrival gives that mark to an event that may truly be of the former version, and a new rule could then call it `broken`.
+
+**Fix.** A copy now has that mark: no delay, and "may repeat". Monitors pass it on as an event whose earliest epoch is its own. So it crosses the edge of no window, and belongs to no former version. Where order matters it still lies inside a boundary. A count or a sum has one more boundary, over all its epochs, which holds only for copies, and for possible repeats that have lost their fields.
+Both encodings had room for that, so only the meaning is new, in version 15 of the journal. Copies that were saved earlier keep the old mark and its doubts.
 
 **Tests.** `theOriginalAloneMeetsAWindowThatBeginsInItsEpoch` and `aTwinInAVersionsFirstEpochHasNoInstanceOfARemovedRule`, in `TwinPostsTest`.

@@ -46,7 +46,8 @@ public enum Format {
    * how many types of events a change of the rules is about to declare. Version 13 adds to a
    * position the order of its writers, and the end of a gap to the nanosecond. Version 14 adds what
    * a journal has promised to a change of the rules. Version 15 adds how many types of events a
-   * ledger's restatement knows.
+   * ledger's restatement knows, and a mark of its own for a twin of an event of the same epoch. It
+   * adds to a position how long a writer has stood still.
    */
   JOURNAL(Scope.STORED, 'J', 2, 15),
 

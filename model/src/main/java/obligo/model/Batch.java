@@ -40,11 +40,11 @@ public record Batch(
     /** Of an event of this very epoch. See {@link Marks#onlyPrecedesATwin}. */
     public static final Delay NONE = new Delay(0, 0);
 
-    /**
-     * Of an event that may repeat one of its own epoch. Monitors doubt only what may have crossed
-     * the start of an epoch, so it is said to have done that.
-     */
-    public static final Delay OF_A_TWIN = new Delay(0, 1, true);
+    /** Of an event that may repeat one of its own epoch. */
+    public static final Delay OF_A_TWIN = new Delay(0, 0, true);
+
+    /** The same in a journal before version 15, which is taken for an event of an outage. */
+    private static final Delay OF_AN_OLD_TWIN = new Delay(0, 1, true);
 
     public Delay(long least, long most) {
       this(least, most, false);
@@ -80,8 +80,9 @@ public record Batch(
 
     /** Whether an event is on time, and has a delay only because a later one needs its own. */
     public boolean onlyPrecedesATwin(int index) {
+      Delay last = delays.get(delays.size() - 1);
       return delays.get(index).equals(Delay.NONE)
-          && delays.get(delays.size() - 1).equals(Delay.OF_A_TWIN);
+          && (last.equals(Delay.OF_A_TWIN) || last.equals(Delay.OF_AN_OLD_TWIN));
     }
   }
 
@@ -135,7 +136,8 @@ public record Batch(
 
   /** The same, but each of its late events may be a repeat. */
   public Batch withPossibleRepeats() {
-    var delays = marks.delays.stream().map(it -> new Delay(it.least, it.most, true)).toList();
+    var delays =
+        marks.delays.stream().map(it -> new Delay(it.least, it.most, it.most > 0)).toList();
     var more =
         new Marks(delays, marks.firstTurn, marks.keepsStates, marks.bookmark, marks.knownTypes);
     return new Batch(epoch, offset, events, end, through, restate, close, more);
@@ -146,10 +148,13 @@ public record Batch(
     return marks.delays.size();
   }
 
-  /** Those of them that may belong to another epoch. An undeclared one was a restatement. */
+  /**
+   * Those of them that may belong to another epoch, or be twins. An undeclared one was a
+   * restatement.
+   */
   public List<DelayedEvent> delayed() {
     return IntStream.range(0, lateEvents())
-        .filter(i -> marks.delays.get(i).most > 0)
+        .filter(i -> marks.delays.get(i).most > 0 || marks.delays.get(i).mayRepeat)
         .mapToObj(
             i ->
                 new DelayedEvent(
@@ -157,6 +162,7 @@ public record Batch(
                     epoch,
                     events.get(i).type() < 0 ? null : events.get(i),
                     events.get(i).type() >= 0
+                        && marks.delays.get(i).most > 0
                         && marks.delays.get(i).least == marks.delays.get(i).most,
                     marks.delays.get(i).mayRepeat))
         .toList();

@@ -3,7 +3,8 @@ package obligo.model;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An event that is saved in a later epoch than it may have happened in.
+ * An event that is saved in a later epoch than it may have happened in, or a {@linkplain
+ * Batch.Delay#OF_A_TWIN twin}, whose earliest epoch is the one that it is saved in.
  *
  * @param earliest the first epoch in which it may have happened
  * @param event null if this stands for any number of events of any type, which all happened and are
@@ -19,6 +20,11 @@ public record DelayedEvent(
 
   public DelayedEvent(long earliest, long saved, @Nullable Event event) {
     this(earliest, saved, event, false);
+  }
+
+  /** One with no fields may stand for twins too. */
+  public boolean mayBeATwin() {
+    return mayRepeat && (earliest == saved || event == null);
   }
 
   public DelayedEvent asAPossibleRepeat() {

@@ -45,6 +45,9 @@ record Boundary(
     /** Only for such a repeat, which is saved no later than {@code last}. */
     record OfRepeats() implements Scope {}
 
+    /** Only for a twin, which crosses nothing, but may count twice where it is. */
+    record OfTwins() implements Scope {}
+
     /** Only so many epochs after a match that the instance has bound. */
     record AfterAMatch(long epochs) implements Scope {}
   }
@@ -310,6 +313,9 @@ record Boundary(
 
     private void addRepeats(Formula.EventAtom atom, Window epochs, int ofAMatch) {
       long last = plus(epochs.to(), slack);
+      found.add(
+          new Boundary(
+              atom, epochs.from(), plus(last, 1), sign * ofAMatch, Set.of(), new Scope.OfTwins()));
       if (last > epochs.from()) {
         found.add(
             new Boundary(

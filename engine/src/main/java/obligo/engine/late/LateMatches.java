@@ -178,6 +178,7 @@ public final class LateMatches implements Doubts {
       case Boundary.Scope.Always _ -> true;
       case Boundary.Scope.OfRepeats _ ->
           late.mayRepeat() && (late.event() == null || late.saved() <= last);
+      case Boundary.Scope.OfTwins _ -> late.mayBeATwin();
       case Boundary.Scope.AfterAMatch(long epochs) -> {
         long from = Math.max(first, late.earliest() + 1);
         long to = Math.min(last, late.saved());

@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Batch.Delay;
 import obligo.model.Event;
@@ -45,19 +44,26 @@ class TwinPostsTest {
           capture(id == 1) at b expect count[0,9](capture(id == x.id, not before x) at here) <= 1; UNDECIDED UNDECIDED
           capture(id == 1) at b expect eventually[0,9] capture(id == x.id, after x) at here; UNDECIDED UNDECIDED
           auth at a expect always[0,29] not P at b ; MET
+          auth at a expect count[0,29](P at b) >= 1 ; BROKEN
+          auth at a expect count[31,50](P at b) >= 1 ; BROKEN
+          auth at a expect count[30,30](P at b) == 2 ; UNDECIDED
+          auth at a expect count[30,30](P at b) == 1 ; UNDECIDED
+          auth at a expect sum[30,30](id of P at b) <= 1 ; UNDECIDED
+          auth at a expect always[0,50] count[0,0](P at b) <= 1 ; UNDECIDED
+          auth at a expect eventually[30,30] count[0,0](P at all) >= 2 ; UNDECIDED
+          auth at a expect some[30,30] c: P at b then count[0,0](capture(id == c.id) at b) >= 2; UNDECIDED
+          auth at a expect always[30,50] not P at b ; BROKEN
           """)
   void noVerdictRestsOnTheTwinAndTheOthersAreGiven(String rule, String verdicts) {
     assertVerdicts(rule, verdicts);
   }
 
   @Test
-  @KnownBug(value = "twin-at-an-edge", fails = "UNDECIDED")
   void theOriginalAloneMeetsAWindowThatBeginsInItsEpoch() {
     assertVerdicts("auth at a expect eventually[30,50] P at b", "MET");
   }
 
   @Test
-  @KnownBug(value = "twin-at-an-edge", fails = "r 1 UNDECIDED")
   void aTwinInAVersionsFirstEpochHasNoInstanceOfARemovedRule() {
     var nodes = new StoringCluster("rule r on x: capture at b expect x.id <= 100");
     nodes.idle(10);
