@@ -10,7 +10,7 @@
 
 A writer that blocked ends its silence with the post that it was stuck on, whose time is next to its last one. One that dropped its posts ends it with a leap. One whose buffer overflowed sends a longer backlog before the leap, which shows that it did not stand still.
 
-The wait is not saved. If the leader changes again between the stuck post and the next, the gap is needless.
+At first the wait was not saved, so a second change of leader left [a needless gap](bugs/k45-a-successor-forgot-a-wait.md).
 
 **A wrong guess.** The first fix left three of the new tests failing. An old post was taken for history and ended its writer's run, so a hole after a backlog had never been a gap, with or without a failover. Now neither a backlog nor a short leap during a hold ends a steady run.
 

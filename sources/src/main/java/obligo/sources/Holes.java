@@ -19,7 +19,7 @@ import obligo.formats.ByteWriter;
  * time of shipping is, if the leap ends in a post that came quicker, as a tick does.
  *
  * <pre>
- * habit = pause runFrom stepsOfRun silence isDoubted
+ * habit = pause runFrom stepsOfRun silence (hasWaited &lt;&lt; 1 | isDoubted) (stoodAt waited)?
  * </pre>
  */
 final class Holes {
@@ -35,16 +35,36 @@ final class Holes {
    *
    * @param silenceMs without the time of holds. It is 0 until that is unusual, and grows no further
    *     once it suggests a loss
+   * @param waitedMs as a {@link Writer}'s, or 0 once that has moved on from {@code stoodAtMs}
    */
-  record Habit(long pauseMs, long runFromMs, long stepsOfRun, long silenceMs, boolean isDoubted) {
+  record Habit(
+      long pauseMs,
+      long runFromMs,
+      long stepsOfRun,
+      long silenceMs,
+      boolean isDoubted,
+      long stoodAtMs,
+      long waitedMs) {
+    static final Habit NONE = new Habit(0, 0, 0, 0, false, 0, 0);
+
     void write(ByteWriter out) {
       LongStream.of(pauseMs, runFromMs, stepsOfRun, silenceMs).forEach(out::writeVarint);
-      out.writeBool(isDoubted);
+      out.writeVarint((waitedMs > 0 ? 2 : 0) + (isDoubted ? 1 : 0));
+      if (waitedMs > 0) {
+        LongStream.of(stoodAtMs, waitedMs).forEach(out::writeVarint);
+      }
     }
 
     static Habit read(ByteReader in) {
+      long pauseMs = in.readVarint();
+      long runFromMs = in.readVarint();
+      long stepsOfRun = in.readVarint();
+      long silenceMs = in.readVarint();
+      int flags = in.readBelow(4);
+      long stoodAtMs = flags < 2 ? 0 : in.readVarint();
+      long waitedMs = flags < 2 ? 0 : in.readVarint();
       return new Habit(
-          in.readVarint(), in.readVarint(), in.readVarint(), in.readVarint(), in.readBool());
+          pauseMs, runFromMs, stepsOfRun, silenceMs, flags % 2 == 1, stoodAtMs, waitedMs);
     }
   }
 
@@ -97,14 +117,17 @@ final class Holes {
   /** An earlier leader knew this writer, which had come so far. */
   void inherit(String writer, long reachedMs, long nowMs) {
     if (reachedMs > 0) {
-      Habit habit = state.habits.view().getOrDefault(writer, new Habit(0, 0, 0, 0, false));
+      Habit habit = state.habits.view().getOrDefault(writer, Habit.NONE);
       var known = new Writer();
       known.rhythm = new Rhythm(reachedMs, habit.pauseMs, habit.runFromMs, habit.stepsOfRun);
       if (habit.pauseMs > 0) {
         known.pauses.add(habit.pauseMs, /* isSteady= */ false);
       }
       known.posts = POSTS_TO_KNOW_A_WRITER;
-      known.heardMs = reachedMs;
+      known.stoodAtMs = habit.stoodAtMs;
+      known.waitedMs = habit.waitedMs;
+      // Or a post that comes once more would have the same wait counted twice.
+      known.heardMs = reachedMs + known.waitAt(reachedMs);
       known.heardStampMs = state.hold.stampMs() - habit.silenceMs;
       if (habit.isDoubted) {
         doubt(known, state.writersTimeMs(nowMs), nowMs);
@@ -148,9 +171,17 @@ final class Holes {
         isSilent && rhythm.isSteady()
             ? Math.min(silenceMs, rhythm.longestLullMs(Frontiers.SILENT_AFTER_MS) + 1)
             : 0;
+    long waitedMs = known.waitAt(rhythm.reachedMs());
     state.habits.put(
         writer,
-        new Habit(pauseMs, rhythm.runFromMs(), rhythm.stepsOfRun(), savedSilenceMs, isDoubted));
+        new Habit(
+            pauseMs,
+            rhythm.runFromMs(),
+            rhythm.stepsOfRun(),
+            savedSilenceMs,
+            isDoubted,
+            waitedMs > 0 ? known.stoodAtMs : 0,
+            waitedMs));
     hasUnsavedSilence |= savedSilenceMs > 0;
   }
 

@@ -143,6 +143,26 @@ class DroppedPostsTest {
     }
   }
 
+  /** It stood still from 30 s to 50 s. Its post may come again, if the failover lost the answer. */
+  @ParameterizedTest
+  @CsvSource({"false, 51, false", "true, 51, false", "false, 65, true", "true, 65, true"})
+  void aSuccessorTakesOffTheWaitThatItsPredecessorSawAndNoMore(
+      boolean comesAgain, long backS, boolean isGap) {
+    for (String members : KINDS) {
+      TestNode node = steady(members);
+      node.failOverFor(20_000);
+      node.post("a", record("tick", 0, 31_000));
+      node.failOverFor(0);
+      if (comesAgain) {
+        node.post("a", record("tick", 0, 31_000));
+      }
+      node.runUntil(backS * 1_000 - 1_000);
+      tickUntil(node, 120_000);
+      assertThat(node.gaps().contains(45_000L)).as(members).isEqualTo(isGap);
+      assertThat(node.gaps().isEmpty()).as(members).isEqualTo(!isGap);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"before", "after", "half", "never"})
   void aPostThatAnotherProcessRefusedIsAGapUnlessItIsSaved(String when) {
