@@ -1,10 +1,12 @@
 """Posts events to an Obligo cluster, and reads its verdicts. It needs only the standard library."""
 
+import base64
 import collections
 import concurrent.futures
 import contextlib
 import datetime
 import decimal
+import hashlib
 import http.client
 import json
 import logging
@@ -92,6 +94,8 @@ class Client:
         query = {"writer": writer, "until": None if body else _now()}
         query["last"] = "true" if last else None
         headers = {"Idempotency-Key": str(uuid.uuid4())}
+        if body:
+            headers["Content-Digest"] = f"sha-256=:{base64.b64encode(hashlib.sha256(body).digest()).decode()}:"
         deadline = time.monotonic() + self._patience
         with self._in_order((os.getpid(), node, writer), _HELD_UP_S if body and not last else -math.inf, deadline) as lead_s:
             if lead_s:

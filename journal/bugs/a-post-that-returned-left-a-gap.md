@@ -1,6 +1,6 @@
 # A post that was sent again and saved can leave a gap
 
-**Fixed for a post that was read whole, or that a process passed on. Open for one that its writer cuts short before its first record.** Found at `299ac1fe` by a model that did not write [the signs of loss](../signs-of-loss.md), in [the check at half way](../the-check-at-half-way.md).
+**Fixed for a post that was read whole, that a process passed on, or that has a digest. Open for another that its writer cuts short before its first record.** Found at `299ac1fe` by a model that did not write [the signs of loss](../signs-of-loss.md), in [the check at half way](../the-check-at-half-way.md).
 
 ```sh
 ./faultcheck/run --scenario features --only storm-posts --seed 583161
@@ -52,3 +52,13 @@ A model that did not write it then got a false `broken` on real processes, in bo
 | Trust keys only at a source with no `id`, where the manual demands unique ones | Not built. It would still turn a gap into a false verdict for a writer whose mistake costs nothing today |
 | The key and the body's length | Not built. Among thousands of posts some have any length |
 | A `Content-Digest` header, checked against the post that returns | Not built. It needs no trust, and so is the sound way. But writers would have to add it |
+
+## By its digest: fixed
+
+The last option is now built, and the Python client sends the header. A post of which no record was read gets a doubt whose mark is the first 64 bits of its stated SHA-256. A post that is taken withdraws that only if its body really has that digest, so one value for all posts withdraws nothing. A leader also remembers its last 1,024 checked digests, for news of an old attempt that comes after the new one.
+
+**Cost.** One SHA-256 of each body that states one, at the writer and at the leader, and 8 bytes in a notice. The time was not measured.
+
+**Still a gap.** A post that is refused for want of memory before its headers are looked at, and old news that reaches a later leader, or comes after 1,024 further posts.
+
+**Test.** `RefusedPostsTest.aPostThatIsCutShortIsKnownByItsDigestOnlyIfThatIsRight`, in both orders, with the right body and with another under the same header.

@@ -11,11 +11,14 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
 import obligo.formats.Json;
+import obligo.formats.Sha256;
 import obligo.node.security.Grant;
 import obligo.sources.SourceStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
 class RefusedPostsTest {
@@ -121,6 +124,46 @@ class RefusedPostsTest {
             return !verdicts(cluster).isEmpty();
           });
       assertThat(verdicts(cluster)).containsExactly("broken");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "cut, same, broken",
+    "same, cut, broken",
+    "cut, other, undecided",
+    "other, cut, undecided"
+  })
+  void aPostThatIsCutShortIsKnownByItsDigestOnlyIfThatIsRight(
+      String first, String second, String verdict, @TempDir Path folder) throws IOException {
+    try (var cluster = LocalServers.withSources(folder, SOURCE.replace("500ms", "5s")).startAll()) {
+      long timeMs = System.currentTimeMillis();
+      Await.until("it asks", () -> post(cluster, "a", "", record("ask", 0, timeMs)) == 200);
+      Await.until("it serves", () -> post(cluster, "b", "&until=" + timeMs, "") == 200);
+      String body = record("reply", 7, timeMs + 100);
+      String digest = "sha-256=:%s:".formatted(Base64.getEncoder().encodeToString(Sha256.of(body)));
+      for (String step : List.of(first, second)) {
+        if (step.equals("cut")) {
+          postCutShort(cluster, "log-0", "Content-Digest: " + digest + "\r\n", "");
+          Await.until("the leader has heard", () -> hasHeardOfARefusal(cluster));
+        } else {
+          String sent = step.equals("same") ? body : record("reply", 8, timeMs + 100);
+          var request =
+              cluster
+                  .request("log-0", "/v1/nodes/b/events?writer=w", cluster.token)
+                  .header("Content-Digest", digest)
+                  .POST(HttpRequest.BodyPublishers.ofString(sent));
+          Await.until("it is saved", () -> cluster.send(request).statusCode() == 200);
+        }
+      }
+      Await.until(
+          "it is judged",
+          () -> {
+            String until = "&until=" + System.currentTimeMillis();
+            List.of("a", "b", "c").forEach(node -> post(cluster, node, until, ""));
+            return !verdicts(cluster).isEmpty();
+          });
+      assertThat(verdicts(cluster)).containsExactly(verdict);
     }
   }
 

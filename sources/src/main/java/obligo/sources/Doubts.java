@@ -163,14 +163,17 @@ final class Doubts {
     }
   }
 
-  /** Withdraws the doubts about refused posts that have returned in these records. */
-  void saved(List<SourceRecord> records) {
+  /** Withdraws the doubts about refused posts that have returned in this one. */
+  void saved(LiveSource.Post post) {
     Set<Long> missing = new HashSet<>();
     all().forEach(doubt -> missing.addAll(doubt.marks));
     if (missing.isEmpty()) {
       return;
     }
-    RefusedPost.marksOf(records).forEach(missing::remove);
+    RefusedPost.marksOf(post.records()).forEach(missing::remove);
+    if (post.digest() != 0) {
+      missing.remove(post.digest());
+    }
     for (Map.Entry<String, Doubt> each : Map.copyOf(open.view()).entrySet()) {
       Doubt doubt = each.getValue();
       List<Long> left = doubt.marks.stream().filter(missing::contains).toList();

@@ -1,9 +1,11 @@
 package obligo.sources;
 
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Predicate;
 import obligo.sources.LiveSource.Post;
@@ -19,7 +21,13 @@ abstract sealed class GuessedWriters extends WriterPolicy permits NamedWriters, 
   /** No writer is taken to give up on an answer sooner. */
   private static final long LEAST_PATIENCE_MS = 1000;
 
+  /** The news of an attempt that was cut short often comes after the next attempt. */
+  private static final int MOST_DIGESTS = 1024;
+
   final Holes holes;
+
+  /** Of the last posts that were taken. To forget one costs only a needless gap. */
+  private final SequencedSet<Long> savedDigests = new LinkedHashSet<>();
 
   GuessedWriters(SourceState state) {
     super(state);
@@ -65,7 +73,12 @@ abstract sealed class GuessedWriters extends WriterPolicy permits NamedWriters, 
     if (state.hold.hasJustStoodStill()) {
       doubtAnswers();
     }
-    state.doubts.saved(post.records());
+    state.doubts.saved(post);
+    if (post.digest() != 0
+        && savedDigests.add(post.digest())
+        && savedDigests.size() > MOST_DIGESTS) {
+      savedDigests.removeFirst();
+    }
     state.firstWatch.saw(post.records(), post.untilMs(), state.batcher.nextEpoch());
     long[] timesMs = credibleTimesMs(post);
     long newestMs = 0;
@@ -134,6 +147,8 @@ abstract sealed class GuessedWriters extends WriterPolicy permits NamedWriters, 
   private void doubt(RefusedPost post, Predicate<RefusedPost.Mark> isMissing, long nowMs) {
     if (mayHavePassedOverEvents(post)) {
       post.addUnreadPart();
+    } else if (savedDigests.contains(post.digest())) {
+      return;
     }
     post.doubts(isMissing, state.sealedUntilMs(), state.writersTimeMs(nowMs)).stream()
         .filter(doubt -> doubt.untilMs() >= state.sealedUntilMs())

@@ -41,6 +41,7 @@ public final class LiveSource {
    * @param isLast whether its writer will post no more
    * @param key by which it is known if it is sent again. A numbered one's is a digest of its body
    * @param overtakesMs a post that its writer began so much earlier may still be on its way
+   * @param digest of its body, if its writer has rightly stated one. Or 0
    */
   public record Post(
       String writer,
@@ -51,7 +52,8 @@ public final class LiveSource {
       boolean isLast,
       SourceRecord.@Nullable Id key,
       @Nullable Numbered numbered,
-      long overtakesMs) {
+      long overtakesMs,
+      long digest) {
     /** One that overtakes none, as far as its writer has said. */
     public Post(
         String writer,
@@ -62,7 +64,7 @@ public final class LiveSource {
         boolean isLast,
         SourceRecord.@Nullable Id key,
         @Nullable Numbered numbered) {
-      this(writer, records, arrivedMs, untilMs, declaresGap, isLast, key, numbered, 0);
+      this(writer, records, arrivedMs, untilMs, declaresGap, isLast, key, numbered, 0, 0);
     }
 
     /** One that is not an exact writer's. */
@@ -89,12 +91,44 @@ public final class LiveSource {
 
     Post with(List<SourceRecord> others, SourceRecord.@Nullable Id otherKey) {
       return new Post(
-          writer, others, arrivedMs, untilMs, declaresGap, isLast, otherKey, numbered, overtakesMs);
+          writer,
+          others,
+          arrivedMs,
+          untilMs,
+          declaresGap,
+          isLast,
+          otherKey,
+          numbered,
+          overtakesMs,
+          digest);
     }
 
     public Post overtaking(long ms) {
       return new Post(
-          writer, records, arrivedMs, untilMs, declaresGap, isLast, key, numbered, Math.max(0, ms));
+          writer,
+          records,
+          arrivedMs,
+          untilMs,
+          declaresGap,
+          isLast,
+          key,
+          numbered,
+          Math.max(0, ms),
+          digest);
+    }
+
+    public Post withDigest(long ofItsBody) {
+      return new Post(
+          writer,
+          records,
+          arrivedMs,
+          untilMs,
+          declaresGap,
+          isLast,
+          key,
+          numbered,
+          overtakesMs,
+          ofItsBody);
     }
 
     /** How far its writer has come, if it states that time. */

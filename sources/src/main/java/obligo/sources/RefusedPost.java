@@ -18,10 +18,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Its good records are known by their times and events. A corrected line has nothing sure in
  * common with the bad one, and another record may have the same time. So it is known by what
  * follows it: the post's last good record returns in the same place only if no line before it was
- * left out. Nothing shows that a bad line after that record has been corrected.
+ * left out. Nothing shows that a bad line after that record has been corrected. A post of which no
+ * record was read is known only by the digest of its body, if its writer has stated one.
  *
  * <pre>
- * text = base 64 of: span span span count (time mark)* placeOfLast knownTypes
+ * text = base 64 of: span span span count (time mark)* placeOfLast knownTypes digest
  * span = from until hasUnknownTimes
  * </pre>
  */
@@ -79,6 +80,7 @@ public final class RefusedPost {
   private @Nullable List<SourceRecord.Id> ids = new ArrayList<>();
 
   private long placeOfLast;
+  private long digest;
   private int records;
   private boolean hasPassedOver;
 
@@ -165,6 +167,15 @@ public final class RefusedPost {
     addUnreadPart();
   }
 
+  /** Its writer has said that its whole body has this digest. 0 if it has not. */
+  public void statedDigest(long ofItsBody) {
+    digest = ofItsBody;
+  }
+
+  long digest() {
+    return digest;
+  }
+
   public void wasReadWith(int declaredTypes) {
     knownTypes = hasPassedOver ? declaredTypes : 0;
   }
@@ -195,7 +206,9 @@ public final class RefusedPost {
   List<Doubts.Doubt> doubts(Predicate<Mark> isMissing, long unknownMs, long nowMs) {
     List<Long> missing = marks.stream().distinct().filter(isMissing).map(Mark::value).toList();
     List<Doubts.Doubt> all = new ArrayList<>();
-    if (marks.isEmpty() || !missing.isEmpty()) {
+    if (marks.isEmpty() && digest != 0) {
+      whole.doubt(List.of(digest), unknownMs, nowMs).forEach(all::add);
+    } else if (marks.isEmpty() || !missing.isEmpty()) {
       whole.doubt(missing, unknownMs, nowMs).forEach(all::add);
     }
     badBeforeLast.doubt(List.of(placeOfLast), unknownMs, nowMs).forEach(all::add);
@@ -239,6 +252,7 @@ public final class RefusedPost {
     }
     out.writeLong(placeOfLast);
     out.writeVarint(knownTypes);
+    out.writeLong(digest);
     return Base64.getEncoder().encodeToString(out.toByteArray());
   }
 
@@ -255,6 +269,7 @@ public final class RefusedPost {
             .toList();
     post.placeOfLast = in.readLong();
     post.knownTypes = in.readInt();
+    post.digest = in.readLong();
     return post;
   }
 }

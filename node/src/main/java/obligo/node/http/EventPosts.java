@@ -253,6 +253,8 @@ final class EventPosts {
         var query = PostQuery.of(request, settings.source());
         sender = query.sender();
         byte[] body = plainBody(request);
+        long digest =
+            ContentDigest.checked(request, request.body(Ingest.MAX_BODY_BYTES, TOO_LARGE));
         answer =
             formats.readAndSave(
                 request,
@@ -265,7 +267,8 @@ final class EventPosts {
                   LiveSource.Post post =
                       query
                           .post(records, key, arrival.arrivedMs(), host.clock().laterMs())
-                          .overtaking(Ingest.number(request, OVERTAKES).orElse(0));
+                          .overtaking(Ingest.number(request, OVERTAKES).orElse(0))
+                          .withDigest(digest);
                   DisputedClocks.requireTimely(post, settings.source(), host.clock());
                   return arrival.save(post, Tokens.fingerprint(request.token()), settings, schema);
                 });
@@ -359,8 +362,13 @@ final class EventPosts {
         status == 413 || status == 429 || !goesByTimes(node)
             ? Optional.empty()
             : bodyIfThereIsRoom(request);
-    return body.map(it -> salvage(node, new RequestBody.Start(it, true)))
-        .orElseGet(() -> salvageStart(request::bodyStart, node));
+    RefusedPost post =
+        body.map(it -> salvage(node, new RequestBody.Start(it, true)))
+            .orElseGet(() -> salvageStart(request::bodyStart, node));
+    if (body.isEmpty()) {
+      post.statedDigest(ContentDigest.stated(request));
+    }
+    return post;
   }
 
   private RefusedPost salvageStart(Function<Duration, RequestBody.Start> start, int node) {

@@ -19,6 +19,7 @@ final class PassedHeaders {
       List.of(
           "Content-Type",
           "Content-Encoding",
+          ContentDigest.HEADER,
           EventPosts.KEY,
           EventPosts.OVERTAKES,
           ClockHeaders.LEAD,
