@@ -23,6 +23,8 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [The HTTP port: Netty, and what a client may hold](http-on-netty.md)
 - [Plain events over HTTP](events-over-http.md)
 - [Exact writers in Python](python-exact-writers.md)
+- [A clean stop](a-clean-stop.md)
+- [Needless gaps](needless-gaps.md)
 - [Simulating sources](simulating-sources.md)
 - [The identity of a record](record-identity.md)
 - [From records to events](mapping-records.md)

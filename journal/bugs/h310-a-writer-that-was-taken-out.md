@@ -8,7 +8,7 @@
 
 **Fix.** A leader with applied settings gives up the writers that they do not list. Unless one has ended, the time from its last `until` to that moment is a gap, since it may have had more. Ended writers are forgotten, so seals no longer grow with each deploy. `WallClockWriter.close(last=True)` ends a writer with no gap.
 
-A restart or a new copy also left a gap, though nothing had happened. Only the user knows that, and says so with `idle_since`. For a restart it must be the very time that `close` returned, so that a stale one excuses no crash.
+A restart or a new copy also left a gap, though nothing had happened. Only the user knows that, and says so with `idle_since`. For a restart it must be the very time that `close` returned, so that a stale one excuses no crash. [A run file](../a-clean-stop.md) has since replaced that.
 
 To have `apply` refuse would have left no way to give up a dead writer, and would not have helped after a restore.
 

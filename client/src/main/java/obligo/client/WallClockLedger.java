@@ -112,7 +112,12 @@ public final class WallClockLedger implements AutoCloseable {
 
   /** Seals an epoch only when told to {@link #tick}, or when an event shows that it is over. */
   WallClockLedger(
-      Ledger ledger, Timetable timetable, InstantSource clock, ClockBounds bounds, Ticker ticker, RunFile runFile) {
+      Ledger ledger,
+      Timetable timetable,
+      InstantSource clock,
+      ClockBounds bounds,
+      Ticker ticker,
+      RunFile runFile) {
     this.runFile = runFile;
     this.ledger = ledger;
     this.timetable = timetable;
@@ -162,13 +167,21 @@ public final class WallClockLedger implements AutoCloseable {
   }
 
   public static WallClockLedger resume(
-      Path runFile, Supplier<Ledger> open, Timetable timetable, InstantSource clock, ClockBounds bounds) {
+      Path runFile,
+      Supplier<Ledger> open,
+      Timetable timetable,
+      InstantSource clock,
+      ClockBounds bounds) {
     RunFile taken = RunFile.take(runFile);
     return start(open.get(), timetable, clock, bounds, taken);
   }
 
   private static WallClockLedger start(
-      Ledger ledger, Timetable timetable, InstantSource clock, ClockBounds bounds, RunFile runFile) {
+      Ledger ledger,
+      Timetable timetable,
+      InstantSource clock,
+      ClockBounds bounds,
+      RunFile runFile) {
     var check = new ClockCheck(clock, bounds.skew());
     ledger.check(check);
     if (check.lead().compareTo(bounds.step()) > 0) {

@@ -75,7 +75,9 @@ class WallClockLedgerTest {
           throw new Unavailable("nobody answers");
         };
     assertThatThrownBy(
-            () -> WallClockLedger.resume(folder.resolve("run"), failing, TIMETABLE, InstantSource.system()))
+            () ->
+                WallClockLedger.resume(
+                    folder.resolve("run"), failing, TIMETABLE, InstantSource.system()))
         .isInstanceOf(Unavailable.class);
     resumeAt(350, folder).close();
     assertThat(saved()).containsExactly("0 MORE [50]", "0-2 GAP []", "3 GAP []");
@@ -575,7 +577,8 @@ class WallClockLedgerTest {
                 .join();
             nowMillis = endMillis;
           }
-        }, runFile);
+        },
+        runFile);
   }
 
   private void tickAt(WallClockLedger ledger, long millis) {

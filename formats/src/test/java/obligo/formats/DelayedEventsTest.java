@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import obligo.golden.KnownBug;
 import obligo.model.DelayedEvent;
 import obligo.model.Event;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,18 @@ class DelayedEventsTest {
     kept.savedAfter(-1).forEach(it -> earliestBySaved.put(it.saved(), it.earliest()));
     assertThat(all)
         .allMatch(it -> earliestBySaved.ceilingEntry(it.saved()).getValue() <= it.earliest());
+  }
+
+  @Test
+  @KnownBug(value = "many-late-events", fails = "without fields")
+  void aLongBacklogKeepsItsFields() {
+    var kept = new DelayedEvents();
+    var event = new Event(0, new long[] {1}, Event.NO_TEXTS);
+    kept.addAll(
+        LongStream.range(0, 20_000).mapToObj(i -> new DelayedEvent(i, 20_000, event)).toList());
+    assertThat(kept.savedAfter(-1).stream().filter(it -> it.event() == null).count())
+        .as("without fields")
+        .isZero();
   }
 
   @Test

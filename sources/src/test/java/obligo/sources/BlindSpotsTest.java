@@ -29,6 +29,25 @@ class BlindSpotsTest {
 
   @Test
   @KnownBug(value = "blind-spots", fails = "epochs that are gaps")
+  void aSteadyWriterThatPausesAndSaysNothingLeavesNoGap() {
+    TestNode node = DoubtsTest.steady(ANY);
+    node.runUntil(45_000);
+    DoubtsTest.tickUntil(node, 120_000);
+    assertThat(node.gaps()).as("epochs that are gaps").isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "lone-bad-line", fails = "epochs that are gaps")
+  void aLoneBadLineThatIsCorrectedLeavesNoGap() {
+    TestNode node = DoubtsTest.steady(ANY);
+    node.refuse("a", sale(1, 30_100).replace("sale", "Sale"));
+    node.post("a", sale(1, 30_100));
+    DoubtsTest.tickUntil(node, 60_000);
+    assertThat(node.gaps()).as("epochs that are gaps").isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "blind-spots", fails = "epochs that are gaps")
   void byArrivalAFailoverLeavesNoGap() {
     var node = new TestNode("'time': 'arrival'");
     node.runUntil(60_000);

@@ -62,6 +62,27 @@ class DroppedRecordsTest {
   }
 
   @Test
+  @KnownBug(value = "absent-connector", fails = "Expecting empty")
+  void theTimeWithNoConnectorBeforeAShortOutageIsNoPartOfIt() {
+    begin(CUT);
+    readUntil(100_000, 0);
+    node.runUntil(135_000);
+    failUntil(155_000, Trouble.SILENCE);
+    readUntil(400_000, 0);
+    assertGapFrom100sTo(0);
+  }
+
+  @Test
+  @KnownBug(value = "blind-spots", fails = "Expecting empty")
+  void aSteadyPartitionThatPausesAndSaysNothingOfTicksLeavesNoGap() {
+    begin(TOPIC);
+    readUntil(100_000, 1000);
+    readUntil(200_000, 0);
+    readUntil(400_000, 1000);
+    assertGapFrom100sTo(0);
+  }
+
+  @Test
   void aSuccessorKnowsThatAnOutageHadBegun() {
     begin(CUT);
     readUntil(100_000, 0);
