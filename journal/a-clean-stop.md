@@ -16,7 +16,7 @@
 
 **Without a file the start still waits.** Otherwise a writer's first run could crash unseen, and the second would pass for the first. With `--no-past` or `"states": "off"`, that gives false verdicts.
 
-**A new copy** states an `until` in 1970 first. The node waits for it from the `apply`, so it vouches only for open epochs.
+**A new copy** states an `until` in 2010 first. The node waits for it from the `apply`, so it vouches only for open epochs.
 
 **Cost.** One sync at each start and stop. A start waits up to 1 s for the node, or 5 s if a process hangs.
 

@@ -49,6 +49,7 @@ _POST_BYTES = 1 << 20
 _POST_BYTES_AFTER_A_SLOW_ONE = 32 << 10
 _BUFFER_BYTES = 64 << 20
 _UNIX_EPOCH = datetime.datetime.fromtimestamp(0, datetime.timezone.utc)
+_LONG_AGO = datetime.datetime(2010, 1, 1, tzinfo=datetime.timezone.utc)
 _MICROSECOND = datetime.timedelta(microseconds=1)
 _DIGITS_BELOW_MICROSECONDS = {"s": -6, "ms": -3, "us": 0, "ns": 3}
 
@@ -337,11 +338,13 @@ class WallClockWriter:
         self._fork_has_lost = mmap.mmap(-1, 1)
         # Records up to this time may be lost.
         self._lost_until: Optional[datetime.datetime] = None
-        self._began = self._tick()
+        self._began = _UNIX_EPOCH
         self._is_placed = False
         if self._run_file:
-            with contextlib.suppress(Unavailable):
+            try:
                 self._find_place(_START_S)
+            except Unavailable:
+                self._began = self._tick()
         else:
             # Nothing else would show the next run that this one has been.
             self._find_place(client._patience)
@@ -354,6 +357,8 @@ class WallClockWriter:
         last_run = self._run_file and self._run_file.found
         with self._changed:
             self._writer, self._is_placed = writer, True
+            if self._began == _UNIX_EPOCH:
+                self._began = self._tick()
             self._began = max(self._began, (writer.until or _UNIX_EPOCH) + _MICROSECOND)
             self._latest = max(self._latest, self._began)
             # Nobody knows what a run that did not stop in good order had yet to send.
@@ -367,7 +372,7 @@ class WallClockWriter:
             except Unavailable as failure:
                 _LOG.warning("writer %s keeps its records, and goes on trying to begin: %s", self._name, failure)
         if self._run_file and self._run_file.found == "new" and not self._writer.until:
-            self._save(b"", _UNIX_EPOCH + datetime.timedelta(seconds=1))
+            self._save(b"", _LONG_AGO)
         self._save(b"", self._began)
 
     def __enter__(self) -> "WallClockWriter":

@@ -55,10 +55,10 @@ A model that did not write it then got a false `broken` on real processes, in bo
 
 ## By its digest: fixed
 
-The last option is now built, and the Python client sends the header. A post of which no record was read gets a doubt whose mark is the first 64 bits of its stated SHA-256. A post that is taken withdraws that only if its body really has that digest, so one value for all posts withdraws nothing. A leader also remembers its last 1,024 checked digests, for news of an old attempt that comes after the new one.
+The last option is now built, and the Python client sends the header. A post of which no record was read gets a doubt whose mark is 64 bits of its stated SHA-256 and its key, if it has one. A post that is taken withdraws that only if its body really has that digest, so one value for all posts withdraws nothing. A leader also remembers its last 1,024 checked digests, for news of an old attempt that comes after the new one.
 
 **Cost.** One SHA-256 of each body that states one, at the writer and at the leader, and 8 bytes in a notice. The time was not measured.
 
 **Still a gap.** A post that is refused for want of memory before its headers are looked at, and old news that reaches a later leader, or comes after 1,024 further posts.
 
-**Test.** `RefusedPostsTest.aPostThatIsCutShortIsKnownByItsDigestOnlyIfThatIsRight`, in both orders, with the right body and with another under the same header.
+**Test.** `RefusedPostsTest.aPostThatIsCutShortIsKnownByItsDigestOnlyIfThatIsRight`, in both orders, with the right body, with another under the same header, and with an equal one of another key.

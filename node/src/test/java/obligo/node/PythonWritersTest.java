@@ -248,11 +248,34 @@ class PythonWritersTest {
   }
 
   @Test
+  void withNoRunFileItVouchesForNoTimeInWhichItWaitedToStart() throws IOException {
+    String program =
+        """
+        serve, asked = Process.do_GET, []
+        Process.do_GET = lambda self: (asked.append(obligo._now()), serve(self))
+        obligo.WallClockWriter(client, "a", "w", heartbeat=100)
+        print(obligo._parse_time(position["until"]) >= asked[0])
+        """;
+    assertThat(PythonClientTest.outputOf(NODE + program)).containsExactly("1 0 False", "True");
+  }
+
+  @Test
+  void aPostThatIsNotExactStatesItsDigest() throws IOException {
+    String program =
+        """
+        Process.do_POST = lambda self: (print(self.headers["Content-Digest"]), self.rfile.read(3), self.answer(200))
+        client.post("a", [{}])
+        """;
+    assertThat(PythonClientTest.outputOf(NODE + program))
+        .containsExactly("sha-256=:yj0WO6sFU4GCciYUBWjzvvfqrBh869doeOC2Pp5EI1Y=:");
+  }
+
+  @Test
   void aNewCopyVouchesForAllThePast() throws IOException {
     String program =
         """
         save = Process.do_POST
-        Process.do_POST = lambda self: (print("until=1970-" in self.path), save(self))
+        Process.do_POST = lambda self: (print("until=2010-" in self.path), save(self))
         file.write_text("new")
         start().write({}).result()
         """;

@@ -132,7 +132,8 @@ class RefusedPostsTest {
     "cut, same, broken",
     "same, cut, broken",
     "cut, other, undecided",
-    "other, cut, undecided"
+    "other, cut, undecided",
+    "twin, cut, undecided"
   })
   void aPostThatIsCutShortIsKnownByItsDigestOnlyIfThatIsRight(
       String first, String second, String verdict, @TempDir Path folder) throws IOException {
@@ -144,14 +145,16 @@ class RefusedPostsTest {
       String digest = "sha-256=:%s:".formatted(Base64.getEncoder().encodeToString(Sha256.of(body)));
       for (String step : List.of(first, second)) {
         if (step.equals("cut")) {
-          postCutShort(cluster, "log-0", "Content-Digest: " + digest + "\r\n", "");
+          postCutShort(
+              cluster, "log-0", "Idempotency-Key: k\r\nContent-Digest: " + digest + "\r\n", "");
           Await.until("the leader has heard", () -> hasHeardOfARefusal(cluster));
         } else {
-          String sent = step.equals("same") ? body : record("reply", 8, timeMs + 100);
+          String sent = step.equals("other") ? record("reply", 8, timeMs + 100) : body;
           var request =
               cluster
                   .request("log-0", "/v1/nodes/b/events?writer=w", cluster.token)
                   .header("Content-Digest", digest)
+                  .header("Idempotency-Key", step.equals("twin") ? "another" : "k")
                   .POST(HttpRequest.BodyPublishers.ofString(sent));
           Await.until("it is saved", () -> cluster.send(request).statusCode() == 200);
         }

@@ -2,13 +2,14 @@ package obligo.node.http;
 
 import java.nio.ByteBuffer;
 import java.util.Base64;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import obligo.formats.Sha256;
 
 /**
  * The SHA-256 that a writer states of its body, as in RFC 9530. A post that is cut short is known
- * by it when it comes again. Its first 64 bits are kept, and 0 stands for none.
+ * by it when it comes again. It is kept as a mark of 64 bits, and 0 stands for none.
  */
 final class ContentDigest {
   static final String HEADER = "Content-Digest";
@@ -19,19 +20,27 @@ final class ContentDigest {
   private ContentDigest() {}
 
   static long stated(Request request) {
-    return request
-        .header(HEADER)
-        .map(SHA_256::matcher)
-        .filter(Matcher::find)
-        .map(it -> ByteBuffer.wrap(Base64.getDecoder().decode(it.group(1))).getLong())
-        .orElse(0L);
+    return base64Of(request).map(it -> markOf(it, request)).orElse(0L);
   }
 
   /** A wrong one counts as none, so that one digest for all posts withdraws no doubt. */
   static long checked(Request request, byte[] body) {
-    long stated = stated(request);
-    return stated != 0 && stated == ByteBuffer.wrap(Sha256.begin().digest(body)).getLong()
-        ? stated
-        : 0;
+    return base64Of(request)
+        .filter(it -> it.equals(Base64.getEncoder().encodeToString(Sha256.begin().digest(body))))
+        .map(it -> markOf(it, request))
+        .orElse(0L);
+  }
+
+  private static Optional<String> base64Of(Request request) {
+    return request
+        .header(HEADER)
+        .map(SHA_256::matcher)
+        .filter(Matcher::find)
+        .map(it -> it.group(1));
+  }
+
+  /** An equal body with another key is another post. */
+  private static long markOf(String base64, Request request) {
+    return ByteBuffer.wrap(Sha256.of(base64 + request.header(EventPosts.KEY).orElse(""))).getLong();
   }
 }
