@@ -70,6 +70,11 @@ public interface Conditions {
     return 0;
   }
 
+  /** How many bytes of commands a partition can apply in a second, one command after another. */
+  default long appliedBytesASecond() {
+    return Long.MAX_VALUE;
+  }
+
   /** See {@link obligo.engine.MonitorContext#logsMetTriggers}. */
   default boolean logsMetTriggers() {
     return false;

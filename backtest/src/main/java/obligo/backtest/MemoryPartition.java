@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
@@ -23,6 +24,7 @@ public final class MemoryPartition {
   private final VirtualTime time;
   private final Supplier<VerdictStateMachine> emptyStateMachine;
   private final VerdictSink sink;
+  private final LongSupplier bytesASecond;
   private final Queue<Proposal> inFlight = new ArrayDeque<>();
   private VerdictStateMachine stateMachine;
   private boolean wasRestored;
@@ -34,7 +36,9 @@ public final class MemoryPartition {
       VirtualTime time,
       Supplier<VerdictStateMachine> emptyStateMachine,
       VerdictSink sink,
-      long nanosPerFailure) {
+      long nanosPerFailure,
+      LongSupplier bytesASecond) {
+    this.bytesASecond = bytesASecond;
     this.time = time;
     this.emptyStateMachine = emptyStateMachine;
     this.sink =
@@ -140,6 +144,9 @@ public final class MemoryPartition {
         return;
       }
       Proposal proposal = inFlight.remove();
+      long applyingNanos =
+          1_000 * NANOS_A_MS * proposal.command().length / bytesASecond.getAsLong();
+      storingUntilNanos = Math.max(storingUntilNanos, time.nowMs() * NANOS_A_MS) + applyingNanos;
       long startNanos = ThreadTime.nanos();
       byte[] reply = apply(proposal.command());
       busyNanos += ThreadTime.nanos() - startNanos;

@@ -129,7 +129,8 @@ public final class VirtualCluster {
                           conditions.budget().heap().partOf(HeapShare.PENDING_SETS))
                       .withShelfSizes(shelfSizes),
               offset.feeding(sink),
-              conditions.nanosPerFailure()));
+              conditions.nanosPerFailure(),
+              conditions::appliedBytesASecond));
     }
   }
 
@@ -470,7 +471,17 @@ public final class VirtualCluster {
   }
 
   private Partition logOf(VirtualMonitor hub) {
-    return (command, onReply) -> hub.afterTurn(() -> propose(hub, command, onReply));
+    return new Partition() {
+      @Override
+      public void propose(byte[] command, Consumer<byte[]> onReply) {
+        hub.afterTurn(() -> VirtualCluster.this.propose(hub, command, onReply));
+      }
+
+      @Override
+      public long bytesASecond() {
+        return conditions.appliedBytesASecond();
+      }
+    };
   }
 
   private ControlLink controlLinkOf(VirtualMonitor hub) {

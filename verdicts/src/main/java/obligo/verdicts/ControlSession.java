@@ -102,7 +102,7 @@ final class ControlSession {
    * copy from before the hub began is then found out, however soon it is put back.
    */
   boolean isVouchedFor() {
-    return isLevel() && isStartConfirmed();
+    return isLevel() && isStartConfirmed() && !hasTermsToLog();
   }
 
   private boolean isStartConfirmed() {
@@ -112,15 +112,26 @@ final class ControlSession {
   /**
    * Whether the control log has answered this hub, knows of nothing that the partition lacks, and
    * has made its grant. One that it has not made may be for the rules of a history that was undone.
+   * It may lack the grant that follows its own, which is then on its way through its log.
    */
   boolean isLevel() {
     return standing != null
         && terms != null
         && !standing.hasHalted()
         && terms.lossNewTo(standing.commands()).isEmpty()
-        && !terms.affect(standing)
+        && (!terms.affect(standing) || onlyRenew(terms, standing))
         && standing.grant().index() <= terms.grant().mark().index()
         && standing.version() >= newestVersion;
+  }
+
+  private boolean hasTermsToLog() {
+    return terms != null && standing != null && terms.affect(standing);
+  }
+
+  private boolean onlyRenew(ControlAnswer.Terms given, PartitionStanding own) {
+    return given.confirmed() <= own.commands()
+        && given.grant().follows().equals(own.grant())
+        && isProposed(given, own);
   }
 
   /**
@@ -176,7 +187,7 @@ final class ControlSession {
     }
     isGrantedMore = false;
     boolean hasCommitted = own.commands() > commandsAtFirst;
-    if (isCold && !hasCommitted && !hasMarkedItsStart && isLevel()) {
+    if (isCold && !hasCommitted && !hasMarkedItsStart && isLevel() && !hasTermsToLog()) {
       hasMarkedItsStart = true; // These terms change nothing, but count as a command.
       toTheLog.accept(new Message.FromControl(Objects.requireNonNull(terms)));
     }

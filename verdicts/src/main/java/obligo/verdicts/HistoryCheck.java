@@ -1,5 +1,6 @@
 package obligo.verdicts;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -8,7 +9,6 @@ import obligo.control.ControlAnswer;
 import obligo.control.ControlLink;
 import obligo.control.PartitionReport;
 import obligo.verdicts.Message.Envelope;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Holds nodes' requests for leases until the control log has vouched for the partition anew. One
@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class HistoryCheck {
   private static final int ASK_EVERY_MS = 250;
+
+  /** While the control log is away, further requests wait for one of these to end. */
+  private static final int MOST_ROUNDS = 4;
 
   /**
    * Its report does not follow the partition's progress, so a slow control log confirms it in the
@@ -37,10 +40,11 @@ final class HistoryCheck {
   private final ControlLink link;
   private final ControlSession control;
 
-  /** By owner: its last request, if that came after the round had begun. */
+  /** By owner: its last request, if that came after the last round had begun. */
   private final Map<Integer, Envelope> waiting = new TreeMap<>();
 
-  private @Nullable Round round;
+  /** The oldest is first. An answer to one was asked for after all before it began. */
+  private final List<Round> rounds = new ArrayList<>();
 
   HistoryCheck(ControlLink link, ControlSession control) {
     this.link = link;
@@ -53,15 +57,21 @@ final class HistoryCheck {
 
   /** Returns when to call again, or Long.MAX_VALUE. The partition's standing must be known. */
   long step(long nowMs, Consumer<Envelope> toTheLog) {
-    if (round != null && round.isAnswered && control.isLevel()) {
-      round.requests.forEach(toTheLog);
-      round = null;
+    while (rounds.stream().anyMatch(each -> each.isAnswered) && control.isLevel()) {
+      rounds.removeFirst().requests.forEach(toTheLog);
     }
-    if (round == null && !waiting.isEmpty()) {
-      round = new Round(List.copyOf(waiting.values()), control.firstReport());
+    if (!waiting.isEmpty() && mayBeginARound(nowMs)) {
+      rounds.add(new Round(List.copyOf(waiting.values()), control.firstReport()));
       waiting.clear();
     }
-    return round == null || round.isAnswered ? Long.MAX_VALUE : askIfDue(round, nowMs);
+    return rounds.isEmpty() || rounds.getLast().isAnswered
+        ? Long.MAX_VALUE
+        : askIfDue(rounds.getLast(), nowMs);
+  }
+
+  /** A new one takes the place of a repeated call, so the control log gets no more calls. */
+  private boolean mayBeginARound(long nowMs) {
+    return rounds.isEmpty() || (rounds.size() < MOST_ROUNDS && nowMs >= rounds.getLast().askAtMs);
   }
 
   private long askIfDue(Round open, long nowMs) {

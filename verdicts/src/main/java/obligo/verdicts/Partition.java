@@ -12,6 +12,14 @@ public interface Partition {
    */
   void propose(byte[] command, Consumer<byte[]> onReply);
 
+  /**
+   * How many bytes of commands the state machine applies in about a second, at its present pace.
+   * That is no measure of how long a command takes to be committed.
+   */
+  default long bytesASecond() {
+    return Long.MAX_VALUE;
+  }
+
   /** Whether more commands would use up a disk's reserve, whichever two replicas saved them. */
   default boolean isShortOfDisk() {
     return false;

@@ -1,11 +1,13 @@
 package obligo.verdicts;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.stream.LongStream;
 import obligo.control.Backoff;
 import obligo.control.ChainMark;
@@ -21,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * Serves one partition of the verdict log at its hub. It batches what producers send into commands
  * for the {@link VerdictStateMachine}, passes on the replies, and distributes new versions of the
  * rules. It has no durable state, so producers keep their leases when the hub moves.
+ *
+ * <p>Nothing can overtake in the log, so that is given only a second's work at a time. A backlog of
+ * records waits here, where requests for leases and the control log's grants pass it.
  */
 public final class VerdictLogServer {
   /** What a log server needs of its hub. */
@@ -95,6 +100,9 @@ public final class VerdictLogServer {
 
   /** By owner: until when it wants its acknowledgements at once. */
   private final Map<Integer, Long> promptUntilMs = new HashMap<>();
+
+  private final Queue<ByteWriter> backlog = new ArrayDeque<>();
+  private long backlogBytes;
 
   private final ByteWriter command = new ByteWriter();
   private long dueMs = Long.MIN_VALUE;
@@ -184,22 +192,22 @@ public final class VerdictLogServer {
           cold.hold(new Envelope(owner, replica, request));
       case Message.LeaseCheck check -> {
         if (hasRoom()) {
-          gather(new Envelope(owner, replica, check));
+          enqueue(new Envelope(owner, replica, check));
         }
       }
       case Message.Superseded notice -> {
         if (hasRoom()) {
-          gather(new Envelope(owner, replica, notice));
+          enqueue(new Envelope(owner, replica, notice));
         }
       }
       case Message.ShelfQuery query -> {
         if (cold == null && hasRoom()) {
-          gather(new Envelope(owner, replica, query));
+          enqueue(new Envelope(owner, replica, query));
         }
       }
       case Message.VersionAck knows -> distributor.receive(owner, replica, knows, nowMs);
       case Message.Request request -> {
-        if (hasRoom() && needsTheLog(owner, replica, request)) {
+        if (needsTheLog(owner, replica, request)) {
           askForALease(new Envelope(owner, replica, request));
         }
       }
@@ -207,10 +215,10 @@ public final class VerdictLogServer {
       case Message.Segment segment -> {
         lastRecordMs = nowMs;
         if (cold == null && hasRoom() && !log.isOutOfDisk()) {
-          gather(new Envelope(owner, replica, segment));
+          enqueue(new Envelope(owner, replica, segment));
           early
               .computeIfAbsent(owner, _ -> new EarlySegments())
-              .follow(segment, again -> gather(new Envelope(owner, replica, again)));
+              .follow(segment, again -> enqueue(new Envelope(owner, replica, again)));
         }
       }
       default -> throw new BadInput("Participant " + owner + " sent what is not its to say");
@@ -247,6 +255,7 @@ public final class VerdictLogServer {
       expectChangeIfDue(nowMs);
     }
     long historyMs = hasBegun ? history.step(nowMs, this::gather) : Long.MAX_VALUE;
+    feedTheLog();
     if (nowMs >= dueMs) {
       propose();
     }
@@ -278,16 +287,47 @@ public final class VerdictLogServer {
     }
     if (expectAtMs != Long.MAX_VALUE && (nowMs >= expectAtMs || distributor.haveAllAnswered())) {
       expectAtMs = Long.MAX_VALUE;
-      proposeAtOnce(new Message.ExpectChange(grantAtChange, control.reached()));
+      // It must not overtake records, or it would end the grant before the epochs that they have.
+      var expectation = new Message.ExpectChange(grantAtChange, control.reached());
+      enqueue(new Envelope(layout.hub(partition), 0, expectation));
+      dueMs = Math.min(dueMs, backlog.isEmpty() ? nowMs : Long.MAX_VALUE);
     }
   }
 
   private boolean hasRoom() {
-    return uncommittedBytes <= roomBytes;
+    return uncommittedBytes + backlogBytes <= roomBytes;
+  }
+
+  private void enqueue(Envelope envelope) {
+    if (backlog.isEmpty() && logWantsMore()) {
+      gather(envelope);
+    } else {
+      var bytes = new ByteWriter();
+      envelope.write(bytes);
+      backlog.add(bytes);
+      backlogBytes += bytes.size();
+    }
+  }
+
+  private boolean logWantsMore() {
+    return uncommittedBytes + command.size() <= log.bytesASecond();
+  }
+
+  private void feedTheLog() {
+    while (!backlog.isEmpty() && logWantsMore()) {
+      ByteWriter next = backlog.remove();
+      backlogBytes -= next.size();
+      command.writeRaw(next);
+      noteGathered();
+    }
   }
 
   private void gather(Envelope envelope) {
     envelope.write(command);
+    noteGathered();
+  }
+
+  private void noteGathered() {
     dueMs = Math.min(dueMs, Math.max(lastMs, proposedMs + GATHER_MS));
     if (command.size() >= FULL_COMMAND_BYTES) {
       propose();

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import obligo.language.Rulebook;
 import obligo.model.Event;
@@ -85,6 +86,7 @@ class ExactlyOnceTest {
 
     private boolean shelves;
     private VerdictLogServer logServer;
+    private int hubs;
     private long term;
     private long nowMs;
     private boolean faulty = true;
@@ -141,14 +143,25 @@ class ExactlyOnceTest {
     public void leased(int owner, int replica, long fencingToken) {}
 
     private VerdictLogServer newLogServer() {
-      Partition partition =
-          (command, onReply) ->
+      var partition =
+          new Partition() {
+            @Override
+            public void propose(byte[] command, Consumer<byte[]> onReply) {
               uncommitted.add(
                   () -> {
                     byte[] reply = log.apply(command);
                     assertThat(twin.apply(command)).isEqualTo(reply);
                     onReply.accept(reply);
                   });
+            }
+
+            /** Under every other hub records wait, and requests for leases overtake them. */
+            @Override
+            public long bytesASecond() {
+              return (seed + hubs) % 2 == 0 ? 300 : Long.MAX_VALUE;
+            }
+          };
+      hubs++;
       return new VerdictLogServer(
           Samples.LAYOUT, 0, 100, Long.MAX_VALUE, partition, Log.GENEROUS, this);
     }

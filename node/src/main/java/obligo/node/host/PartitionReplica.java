@@ -33,14 +33,20 @@ import obligo.transport.Wire;
 import obligo.verdicts.Partition;
 import obligo.verdicts.VerdictStateMachine;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A replica of a partition of the verdict log. While it leads, it is the partition's hub. */
 public final class PartitionReplica extends Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(PartitionReplica.class);
 
   /** How far back in each partition the console looks for verdicts that were not met. */
   private static final long RECENT_VERDICTS = 1_000_000;
 
   private static final long COUNTING_NANOS = 500_000_000;
+
+  private static final long SLOW_COMMAND_MS = 1_000;
+  private static final long COMPLAIN_EVERY_MS = 3_000;
 
   private final LogPartition log;
   private final LogGrowth growth = new LogGrowth();
@@ -50,6 +56,9 @@ public final class PartitionReplica extends Replica {
 
   /** Those of its latest monitor. */
   private volatile @Nullable LaneThreads lanes;
+
+  /** Only the monitors' thread uses it. */
+  private long complainedMs = -COMPLAIN_EVERY_MS;
 
   PartitionReplica(
       Cluster cluster,
@@ -109,12 +118,23 @@ public final class PartitionReplica extends Replica {
     return new Partition() {
       @Override
       public void propose(byte[] command, Consumer<byte[]> onReply) {
+        long proposedMs = MonitorThread.nowMs();
         proposer.propose(
             command,
             reply -> {
-              inbox.execute(() -> onReply.accept(reply));
+              long appliedMs = MonitorThread.nowMs();
+              inbox.execute(
+                  () -> {
+                    noteCommand(proposedMs, appliedMs);
+                    onReply.accept(reply);
+                  });
               tally.stamp();
             });
+      }
+
+      @Override
+      public long bytesASecond() {
+        return proposer.bytesASecond();
       }
 
       @Override
@@ -127,6 +147,19 @@ public final class PartitionReplica extends Replica {
         return log.isOutOfDisk();
       }
     };
+  }
+
+  /** Says which of the two is slow, if a lease would be. */
+  private void noteCommand(long proposedMs, long appliedMs) {
+    long nowMs = MonitorThread.nowMs();
+    if (nowMs - proposedMs > SLOW_COMMAND_MS && nowMs - complainedMs > COMPLAIN_EVERY_MS) {
+      complainedMs = nowMs;
+      LOG.info(
+          "A command of {} took {} ms in the log, and then waited {} ms for the hub's monitor",
+          name(),
+          appliedMs - proposedMs,
+          nowMs - appliedMs);
+    }
   }
 
   private Monitor newHub(

@@ -64,6 +64,7 @@ final class PartitionMachine implements Machine {
   private final AtomicReference<@Nullable Cut> due = new AtomicReference<>();
   private final Map<Integer, Long> nextEpochs = new ConcurrentHashMap<>();
   private final DeclaredEpochs declared = new DeclaredEpochs();
+  private final Pace pace = new Pace();
   private volatile long lossCut;
   private long snapshotIndex;
   private long commandBytes;
@@ -172,6 +173,10 @@ final class PartitionMachine implements Machine {
     return lossCut;
   }
 
+  long bytesASecond() {
+    return pace.bytesASecond();
+  }
+
   Archive archive() {
     return archive;
   }
@@ -197,6 +202,7 @@ final class PartitionMachine implements Machine {
 
   @Override
   public synchronized List<byte[]> apply(Pieces.Command command) throws IOException {
+    long beganNanos = System.nanoTime();
     ByteReader in = new ByteReader(command.bytes());
     Format.VERDICT_LOG.readHeader(in);
     leader = in.readInt();
@@ -229,6 +235,7 @@ final class PartitionMachine implements Machine {
     publishProgress();
     output.endEntry(command.span().last(), archive.end(), rejected.size());
     commandBytes += command.bytes().length;
+    pace.note(command.bytes().length, System.nanoTime() - beganNanos);
     cutIfDue(command.span());
     return replies;
   }

@@ -56,6 +56,11 @@ final class Proposer implements Partition {
     }
   }
 
+  @Override
+  public long bytesASecond() {
+    return machine.bytesASecond();
+  }
+
   private synchronized boolean gather(byte[] command, Consumer<byte[]> onReply) {
     if (pendingBytes > MAX_PENDING_BYTES || writer.isShutdown()) {
       // No later proposal may pass this one, even before the term has ended.
