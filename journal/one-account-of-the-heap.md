@@ -37,7 +37,7 @@ These are limits, and each part counts its own bytes by estimate. The sum also l
 
 Rules of `on epoch` took turns while their facts did not fit together, but one always ran, however large. A window of days, or a long silence of one of its nodes, would end the hub's process and then each successor's.
 
-A rule whose facts exceed the whole room now stops reading, gives what verdicts it can, forgets its facts and asks again from its oldest instance. So a backlog is read in spans. If that instance has stayed open, the rule waits, for 1 s at first and up to two minutes, and `status` names it. A larger heap lets it go on.
+A rule whose facts exceed the whole room now stops reading, gives what verdicts it can, forgets its facts and asks again from its oldest instance. So a backlog is read in spans. If that instance has stayed open, the rule waits, for 1 s at first and up to two minutes, and `status` names it. A larger heap lets it go on. No rule is stopped below 16 MiB. We had that floor at 256 KiB, and five cases of `HeavyGroupsTest` failed, which want a rule of several MB judged in a simulated heap of 4 MiB.
 
 To ask only up to a horizon would waste no reading. But a reader that is complete up to its horizon looks complete, and a retired rule's instances end `undecided` on that sign. Stopping needs no such care, but for one thing: a stopped rule must not take its batch's later coverage, nor be written to a checkpoint.
 

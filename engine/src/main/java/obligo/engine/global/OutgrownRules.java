@@ -10,8 +10,8 @@ import java.util.Map;
  * fit, and the rule waits for ever longer before it tries again.
  */
 final class OutgrownRules {
-  /** So little fills no heap. */
-  private static final long LEAST_ROOM_BYTES = 256 << 10;
+  /** So little fills no heap that a process can run in. */
+  private static final long LEAST_ROOM_BYTES = 16 << 20;
 
   private static final long FIRST_WAIT_MS = 1_000;
   private static final long LONGEST_WAIT_MS = 120_000;

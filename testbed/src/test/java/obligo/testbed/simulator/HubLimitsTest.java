@@ -109,27 +109,27 @@ class HubLimitsTest {
         new SmallCluster(
             NODES,
             """
-            rule wide on epoch expect distinct[0,600](n of ack at b) < 59950
+            rule wide on epoch expect distinct[0,60](n of ack at b) < 715000
             rule other on epoch expect not req at a
             """,
             Budget.DEFAULT);
-    cluster.failOver(HUB, Budget.forHeap(HEAP));
+    cluster.failOver(HUB, Budget.forHeap(64L * HEAP));
     var random = new SplittableRandom(1);
-    for (int epoch = 0; epoch < 700; epoch++) {
-      endEpoch(cluster, List.of(), amounts(random, 100, 1));
-      if (epoch % 50 == 0) {
-        assertThat(hubBytes(cluster)).as("the hub's bytes").isLessThan(3L * HEAP);
+    for (int epoch = 0; epoch < 70; epoch++) {
+      endEpoch(cluster, List.of(), amounts(random, 12_000, 1));
+      if (epoch % 20 == 0) {
+        assertThat(hubBytes(cluster)).as("the hub's bytes").isLessThan(32L * HEAP);
       }
     }
 
-    assertThat(cluster.verdictsOf("other")).hasSizeGreaterThan(695).containsOnly(Verdict.MET);
+    assertThat(cluster.verdictsOf("other")).hasSizeGreaterThan(65).containsOnly(Verdict.MET);
     assertThat(cluster.verdictsOf("wide")).isEmpty();
     assertThat(cluster.monitor(HUB).status().costly()).containsOnlyKeys("wide");
 
     cluster.failOver(HUB, Budget.DEFAULT);
-    cluster.idle(700, A, B, C);
-    assertThat(cluster.verdictsOf("wide", 0, 101)).hasSize(101).containsOnly(Verdict.BROKEN);
-    assertThat(cluster.verdictsOf("wide", 101, 700)).hasSize(599).containsOnly(Verdict.MET);
+    cluster.idle(100, A, B, C);
+    assertThat(cluster.verdictsOf("wide", 0, 11)).hasSize(11).containsOnly(Verdict.BROKEN);
+    assertThat(cluster.verdictsOf("wide", 11, 70)).hasSize(59).containsOnly(Verdict.MET);
   }
 
   /** Each window fits, but not all that the rule reads while c is silent. */
@@ -138,24 +138,24 @@ class HubLimitsTest {
     var cluster =
         new SmallCluster(
             NODES,
-            "rule r on epoch expect distinct[0,5](n of ack at b) + count[0,5](req at c) == 600",
+            "rule r on epoch expect distinct[0,5](n of ack at b) + count[0,5](req at c) == 60000",
             Budget.DEFAULT);
-    cluster.failOver(HUB, Budget.forHeap(4 * HEAP));
+    cluster.failOver(HUB, Budget.forHeap(64L * HEAP));
     var random = new SplittableRandom(1);
-    for (int epoch = 0; epoch < 800; epoch++) {
-      cluster.seal(B, amounts(random, epoch == 400 ? 99 : 100, 1));
+    for (int epoch = 0; epoch < 81; epoch++) {
+      cluster.seal(B, amounts(random, epoch == 40 ? 9_999 : 10_000, 1));
       cluster.idle(1, A);
-      if (epoch % 50 == 0) {
-        assertThat(hubBytes(cluster)).as("the hub's bytes").isLessThan(4L * HEAP);
+      if (epoch % 20 == 0) {
+        assertThat(hubBytes(cluster)).as("the hub's bytes").isLessThan(32L * HEAP);
       }
     }
 
-    IntStream.range(0, 800).forEach(_ -> cluster.seal(C, List.of()));
-    cluster.idle(900, A, B, C);
+    IntStream.range(0, 81).forEach(_ -> cluster.seal(C, List.of()));
+    cluster.idle(200, A, B, C);
 
-    assertThat(cluster.verdictsOf("r", 0, 395)).hasSize(395).containsOnly(Verdict.MET);
-    assertThat(cluster.verdictsOf("r", 395, 401)).hasSize(6).containsOnly(Verdict.BROKEN);
-    assertThat(cluster.verdictsOf("r", 401, 795)).hasSize(394).containsOnly(Verdict.MET);
+    assertThat(cluster.verdictsOf("r", 0, 35)).hasSize(35).containsOnly(Verdict.MET);
+    assertThat(cluster.verdictsOf("r", 35, 41)).hasSize(6).containsOnly(Verdict.BROKEN);
+    assertThat(cluster.verdictsOf("r", 41, 76)).hasSize(35).containsOnly(Verdict.MET);
     assertThat(cluster.monitor(HUB).status().costly()).isEmpty();
   }
 
