@@ -82,12 +82,17 @@ final class Browser implements AutoCloseable {
     new Actions(driver).moveToElement(driver.findElement(By.cssSelector(selector))).perform();
   }
 
-  /** How wide the page is on a screen of so many pixels. */
-  long widthOnAScreenOf(int pixels) {
+  /** Clicks with the pointer itself, which moves the focus too. */
+  void press(String selector) {
+    new Actions(driver).click(driver.findElement(By.cssSelector(selector))).perform();
+  }
+
+  /** How wide an element's content is on a screen of so many pixels. */
+  long widthOnAScreenOf(int pixels, String selector) {
     driver.executeCdpCommand(
         "Emulation.setDeviceMetricsOverride",
         Map.of("width", pixels, "height", 800, "deviceScaleFactor", 1, "mobile", true));
-    Object width = run("return document.documentElement.scrollWidth");
+    Object width = run("return document.querySelector(arguments[0]).scrollWidth", selector);
     driver.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
     return Long.parseLong(String.valueOf(width));
   }

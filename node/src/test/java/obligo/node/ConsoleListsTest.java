@@ -38,11 +38,12 @@ class ConsoleListsTest {
 
   @AutoClose private Browser browser;
   @AutoClose private LocalServers cluster;
+  private long first;
 
   @BeforeAll
   void start(@TempDir Path folder) throws IOException {
     browser = new Browser();
-    long first = System.currentTimeMillis() / 100 - 12_000;
+    first = System.currentTimeMillis() / 100 - 12_000;
     cluster =
         new LocalServers(
                 folder, Settings.DEFAULT.withTimetable(new Timetable(first, 0, true)), RULES)
@@ -103,6 +104,28 @@ class ConsoleListsTest {
     browser.go("#/rules");
     browser.sees("tbody tr", "sold01500");
     browser.sees("tbody tr", "held01200");
+  }
+
+  @Test
+  void rulesFitsAPhone() {
+    browser.go("#/rules");
+    browser.sees("tbody tr", "sold01500");
+    browser.sees(".versions tbody tr", "1");
+    browser.run("document.querySelector('.rules b a').append('_within_a_day_of_its_capture')");
+
+    assertThat(browser.widthOnAScreenOf(390, ".card.wide")).isLessThan(390);
+    assertThat(browser.widthOnAScreenOf(390, "html")).isEqualTo(390);
+  }
+
+  @Test
+  void findCanGoOnInEarlierEpochs() {
+    browser.go("#/find/130");
+    browser.sees(".banner", "1 event");
+
+    browser.enter("main input", String.valueOf(first + 9));
+    browser.sees(".banner", "0 events");
+    browser.enter("main input", String.valueOf(first + 10));
+    browser.sees(".banner", "1 event");
   }
 
   @Test

@@ -139,6 +139,13 @@ class ConsoleTest {
     assertThat(banner("{silent: true}", "{}")).isEqualTo("behind: Ledger silent: n0");
     assertThat(banner("{closed: true}", "{closed: true}")).isEqualTo("closed: 2 nodes, all closed");
     assertThat(banner("{}", "{ahead_epochs: 99}")).isEqualTo("behind: Ledger ahead: n1");
+    assertThat(banner("{source: {waiting: 'these writers are silent'}}", "{source: {}}"))
+        .isEqualTo("behind: Waiting for writers: n0");
+    assertThat(
+            banner(
+                "{source: {assumes: ['LATENESS'], waited_epochs: 60}}",
+                "{source: {assumes: [], waited_epochs: 60}}"))
+        .isEqualTo("behind: Waiting for writers: n1");
   }
 
   /** What the banner would say of nodes that differ from a healthy one in these ways. */
@@ -172,6 +179,37 @@ class ConsoleTest {
     browser.click(".feed li:last-child .explain a");
     browser.sees(".lane .decided", "broken");
     assertThat(browser.texts(".lane .match")).isEmpty();
+  }
+
+  @Test
+  void aStorySaysNothingCameOnlyOfEpochsThatWereRead() {
+    signIn(home);
+    browser.sees("#role", "operator");
+    browser.run(
+        """
+        const asked = { atom: "x", from: 0, to: 30, answered_through: 30, gaps: [], matches: [] };
+        const story = {
+          rule: "r", epoch: 0, version: 1, outcome: "unknown", decided_at: null,
+          logged: { verdict: "broken", reason: "a capture came, but no payout" },
+          notes: ["The journal's retention has passed at a."],
+          obligations: [
+            { ...asked, node: "a", unread: { from: 0, to: 9 } },
+            { ...asked, node: "b", answered_through: 20 },
+          ],
+          steps: [0, 11, 21].map((from) => ({ from, epoch: from + 9, news: [], residual: "x" })),
+        };
+        const real = window.fetch;
+        window.fetch = async () => {
+          window.fetch = real;
+          return Response.json(story);
+        };
+        """);
+    browser.go("#/instance/rule=r");
+
+    browser.sees(".steps", "what came back");
+    assertThat(browser.texts(".steps td:nth-child(2)"))
+        .containsExactly("not read at a", "nothing", "no answer from b");
+    browser.sees(".banner + .complaint", "may lack events and steps");
   }
 
   @Test

@@ -97,6 +97,52 @@ class LiveConsoleTest {
     browser.sees(".banner h1", "1 broken");
   }
 
+  /** The page's clock makes each search seem to take a minute, as if its process was paused. */
+  @Test
+  void aSlowAnswerDoesNotLeaveAnAllClearStanding() {
+    browser.run(
+        """
+        const now = performance.now.bind(performance);
+        let leaps = 0;
+        performance.now = () => now() + 60000 * leaps++;
+        """);
+    try {
+      aChosenTimeThatWasClearShowsTheNextBreakSoon();
+    } finally {
+      browser.run("delete performance.now");
+    }
+  }
+
+  @Test
+  void findAndSignInComplainOfAPausedProcess() {
+    proxy.pause();
+    try {
+      browser.go("#/find/0");
+      browser.sees(".banner .complaint", "no answer for");
+      browser.click("#sign-out");
+      browser.enter("#token", cluster.token);
+      browser.sees(".sign-in .complaint", "no answer for");
+    } finally {
+      proxy.resume();
+      browser.click("#sign-out");
+      browser.enter("#token", cluster.token);
+      browser.sees("nav:not([hidden])", "operator");
+    }
+  }
+
+  @Test
+  void aListIsLetGoThoughAClickHasLeftTheFocusInIt() {
+    browser.go("#/broken");
+    browser.sees(".feed li:first-child", "id" + sales);
+    browser.run("addEventListener('click', (event) => event.preventDefault(), { once: true })");
+    browser.press(".feed li .explain a");
+    browser.pointAt("#role");
+
+    breakARule();
+
+    browser.sees(".feed li:first-child", "id" + sales);
+  }
+
   @Test
   void aListThatIsHeldUnderThePointerSaysSo() {
     for (String page : List.of("#/broken", "#/")) {
@@ -146,6 +192,7 @@ class LiveConsoleTest {
     cluster.stop("c");
     browser.go("#/find/" + sales);
     browser.sees(".banner", "Trying again");
+    browser.sees(".banner .complaint", "this process cannot be reached");
     cluster.start("c");
     browser.sees(".blame li", "broken");
     cluster.awaitFirstSeats();
@@ -160,7 +207,7 @@ class LiveConsoleTest {
     browser.sees(".matched", "amount3.25");
     browser.sees(".matched", "amount4.75");
     assertThat(browser.texts(".track .match[data-count='2']")).hasSize(1);
-    assertThat(browser.widthOnAScreenOf(390)).isEqualTo(390);
+    assertThat(browser.widthOnAScreenOf(390, "html")).isEqualTo(390);
   }
 
   @Test

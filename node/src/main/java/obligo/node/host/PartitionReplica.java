@@ -294,7 +294,7 @@ public final class PartitionReplica extends Replica {
   @Override
   void tend() {
     checked.watch(status().phase(), log.end());
-    growth.note(status().serving(), log.end(), System.currentTimeMillis());
+    growth.note(status(), log.end(), System.currentTimeMillis());
     Rulebook.Version newest = log.rulebook().versions().getLast();
     if (versionPrepared.getAndSet(newest.number()) != newest.number()) {
       Spare.THREAD.execute(() -> cluster.prepare(newest));

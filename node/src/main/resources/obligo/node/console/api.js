@@ -5,9 +5,11 @@ const TOKEN = "obligo-token";
 const MISSING_MS = 8000;
 const RETRY_MS = 1000;
 // A process that is paused or cut off refuses nothing, so only its silence shows it.
-const OVERDUE_MS = 7000;
+export const OVERDUE_MS = 7000;
 const SILENCE_MS = 15_000;
+const INQUIRY_MS = 60_000;
 const SILENT = `no answer for ${OVERDUE_MS / 1000} seconds`;
+const UNREACHABLE = "this process cannot be reached; any other serves the console too";
 const AT_RISK = /[\d.]{16}|0\.0{6}/;
 
 export class Refused extends Error {
@@ -51,8 +53,21 @@ function parse(text) {
   return AT_RISK.test(text) ? JSON.parse(text, exactly) : JSON.parse(text);
 }
 
-export async function get(path, signal) {
-  return parse(await (await request(path, signal)).text());
+/** Every request has a limit. */
+export async function get(path, signal, limitMs = SILENCE_MS) {
+  const limited = AbortSignal.any([signal, AbortSignal.timeout(limitMs)].filter(Boolean));
+  try {
+    return parse(await (await request(path, limited)).text());
+  } catch (error) {
+    const cause = { TimeoutError: SILENT, TypeError: UNREACHABLE }[error.name];
+    throw cause ? new Error(cause) : error;
+  }
+}
+
+/** An answer that is overdue is a failure until it comes. */
+function watched(answer, signal, onFailure) {
+  const overdue = setTimeout(() => signal.aborted || onFailure(new Error(SILENT)), OVERDUE_MS);
+  return answer.finally(() => clearTimeout(overdue));
 }
 
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
@@ -60,7 +75,8 @@ const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 /** Asks until an answer comes, or a refusal that asking again would not change. */
 export async function persist(path, signal, { onAnswer, onFailure }) {
   while (!signal.aborted) {
-    const { answer, error } = await get(path, signal).then((answer) => ({ answer }), (error) => ({ error }));
+    const asking = watched(get(path, signal, INQUIRY_MS), signal, onFailure);
+    const { answer, error } = await asking.then((answer) => ({ answer }), (error) => ({ error }));
     if (!error) return onAnswer(answer);
     const isFinal = error.status < 500 && error.status !== 429;
     onFailure(error, isFinal);
@@ -71,20 +87,16 @@ export async function persist(path, signal, { onAnswer, onFailure }) {
 
 /**
  * Asks again and again until the signal, but not while the tab is hidden. The path may be a function,
- * and so may the pause, of how long the answer took. An answer that is overdue is a failure until it comes.
+ * and so may the pause, of how long the answer took.
  */
 export async function poll(path, everyMs, signal, { onAnswer, onFailure }) {
   while (!signal.aborted) {
     let answered = false;
     const beganMs = performance.now();
     if (!document.hidden) {
-      const overdue = setTimeout(() => signal.aborted || onFailure(new Error(SILENT)), OVERDUE_MS);
-      const limited = AbortSignal.any([signal, AbortSignal.timeout(SILENCE_MS)]);
-      await get(typeof path === "function" ? path() : path, limited)
-        .then(onAnswer)
+      await watched(get(typeof path === "function" ? path() : path, signal).then(onAnswer), signal, onFailure)
         .then(() => (answered = true))
-        .catch((error) => signal.aborted || onFailure(error.name === "TimeoutError" ? new Error(SILENT) : error));
-      clearTimeout(overdue);
+        .catch((error) => signal.aborted || onFailure(error));
     }
     const pauseMs = typeof everyMs === "function" ? everyMs(performance.now() - beganMs) : everyMs;
     await sleep(answered ? pauseMs : RETRY_MS);

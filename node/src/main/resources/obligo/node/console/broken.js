@@ -8,8 +8,7 @@ import { summary } from "./health.js";
 import { holding } from "./held.js";
 
 const EVERY_MS = 3000;
-// A long time may take each partition a second to read, so a slow search is repeated less often.
-const pauseAfter = (tookMs) => Math.min(120_000, EVERY_MS + 30 * tookMs);
+const LONGEST_PAUSE_MS = 120_000;
 const LISTED = 100;
 const MINUTES = { "15 minutes": 15, hour: 60, day: 24 * 60, week: 7 * 24 * 60 };
 const USUAL_MINUTES = "60";
@@ -73,8 +72,9 @@ function ruleTable(counts, view, rules) {
   ];
 }
 
-function headline({ rules: all, notes }, chosen) {
-  const rules = all.filter((each) => !chosen || each.rule === chosen);
+const failing = ({ rules }, chosen) => rules.filter((each) => !chosen || each.rule === chosen);
+
+function headline(rules, notes) {
   const total = (kind) => rules.reduce((sum, each) => sum + each[kind], 0);
   const partial = notes.length > 0;
   if (rules.length === 0) {
@@ -124,12 +124,25 @@ export function brokenPage(signal, argument) {
   let asked;
   let drawn;
   let searching;
+  let failed = [];
+  let lastTookMs = 0;
+
+  /**
+   * Many failures take each partition a second to read, so a search that is slow twice in a row is
+   * repeated less often. A page that shows none never waits, since it passes for an all-clear.
+   */
+  function pauseAfter(tookMs) {
+    const costMs = failed.length > 0 ? Math.min(tookMs, lastTookMs) : 0;
+    lastTookMs = tookMs;
+    return Math.min(LONGEST_PAUSE_MS, EVERY_MS + 30 * costMs);
+  }
 
   async function onAnswer(answer) {
     const [query, readAt] = [asked, html("span.where", `read at ${clock(Date.now())}`)];
     const rules = await catalog(Math.max(0, ...answer.newest.map((each) => each.version))).catch(() => new Map());
+    failed = failing(answer, view.rule);
     page.classList.remove("stale");
-    show(banner, headline(answer, view.rule), answer.notes.map((note) => html("span.complaint", note)), readAt);
+    show(banner, headline(failed, answer.notes), answer.notes.map((note) => html("span.complaint", note)), readAt);
     show(byRule, ruleTable(answer.rules, view, rules));
     const rows = JSON.stringify(answer.newest, ["rule", "node", "epoch", "index", "rank"]);
     if (rows !== drawn) {

@@ -16,11 +16,18 @@ export const CONDITIONS = {
   closed: "closed",
 };
 
+/** Exact writers have no lateness to wait out, so a seal that is this far behind the clock waits for them. */
+const UNSEALED_EPOCHS = 50;
+
+/** A source's wait does not count as being behind, since it is long by design. */
+const waitsForWriters = ({ source }) =>
+  Boolean(source?.waiting) || (source?.assumes?.length === 0 && source.waited_epochs > UNSEALED_EPOCHS);
+
 export function condition(node) {
   if (node.served_by === null) return "absent";
   if (node.behind_epochs === null || node.behind_epochs > LATE_EPOCHS) return "behind";
   // When every ledger stops, none falls behind the others.
-  if (node.silent) return "silent";
+  if (node.silent || waitsForWriters(node)) return "silent";
   return node.closed ? "closed" : "well";
 }
 
@@ -32,11 +39,13 @@ export function summary(overview) {
   const ahead = overview.nodes.filter((n) => n.ahead_epochs > 0).map((n) => n.name);
   const open = overview.nodes.filter((n) => !n.closed);
   const stopped = open.length > 0 && open.every((n) => n.silent);
+  const waiting = open.filter((n) => !n.silent && waitsForWriters(n)).map((n) => n.name);
   const troubles = [
     ["absent", "No leader for log partition", leaderless],
     ["absent", "Not served:", absent],
     ["behind", "Behind:", named("behind")],
-    ["behind", "Ledger silent:", stopped ? [] : named("silent")],
+    ["behind", "Ledger silent:", stopped ? [] : named("silent").filter((name) => !waiting.includes(name))],
+    ["behind", "Waiting for writers:", waiting],
     ["behind", "Ledger ahead:", ahead],
     ["behind", "Late for their cost:", [...new Set((overview.costly ?? []).map((each) => each.rule))]],
     ["behind", "Not answering:", overview.down.filter((name) => !absent.includes(name))],

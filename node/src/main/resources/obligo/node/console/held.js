@@ -10,7 +10,7 @@ export function holding(list, signal) {
   let waiting;
 
   function drawIfFree() {
-    if (waiting && !list.matches(":has(li:hover), :focus-within")) {
+    if (waiting && !list.matches(":has(li:hover, :focus-visible)")) {
       waiting();
       waiting = null;
     }

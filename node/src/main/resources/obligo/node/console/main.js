@@ -1,6 +1,6 @@
 // Signs in, and shows the page that the address names.
 
-import { get, session } from "./api.js";
+import { get, OVERDUE_MS, session } from "./api.js";
 import { brokenPage } from "./broken.js";
 import { address, html, show } from "./dom.js";
 import { findPage, instancePage } from "./instance.js";
@@ -37,12 +37,12 @@ function decoded(part) {
 
 function route() {
   leave();
-  const [, name = "", argument = ""] = location.hash.split("/");
+  const [, name = "", argument = "", more = ""] = location.hash.split("/");
   const page = Object.hasOwn(PAGES, name) ? PAGES[name] : overviewPage;
   for (const tab of nav.querySelectorAll("a")) {
     tab.ariaCurrent = tab.hash === `#/${name}` ? "page" : null;
   }
-  show(main, page(visit.signal, decoded(argument)));
+  show(main, page(visit.signal, decoded(argument), decoded(more)));
 }
 
 function askForToken(complaint) {
@@ -76,7 +76,7 @@ async function signIn() {
     return askForToken("This has a character that no token has, perhaps one that cannot be seen. Copy it again.");
   }
   try {
-    const { role } = await get("v1/role");
+    const { role } = await get("v1/role", null, OVERDUE_MS);
     if (role.startsWith("ledger:")) {
       return askForToken(`The role ${role} may send batches, but may not read verdicts.`);
     }

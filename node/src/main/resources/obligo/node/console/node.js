@@ -55,7 +55,7 @@ export function nodePage(signal, name) {
     onAnswer(overview) {
       const node = overview.nodes.find((each) => each.name === name);
       if (!node) return complain("There is no such node.");
-      const source = node.closed ? "closed" : node.silent ? "its ledger is silent" : "from its ledger";
+      const source = node.closed ? "closed" : (node.source?.waiting ?? (node.silent ? "its ledger is silent" : "from its ledger"));
       const facts = `site ${node.site} · served by ${node.served_by ?? "nobody"}`;
       show(banner, html(`span.dot.${condition(node)}`), html("h1", name), html("span.where", facts));
       show(
