@@ -10,4 +10,4 @@ Found by a model that tested the core at 32e096cd.
 
 **Tests.** `FiguresAgreeTest.aBatchThatIsSentAgainToASuccessorIsNotCountedAgain` fails without the fix.
 
-**Cost.** A batch that a deposed leader had saved and never acknowledged is counted by nobody.
+**Cost.** A batch that a deposed leader had saved and never acknowledged was counted by nobody, until [W316](w316-the-metrics-missed-a-deposed-leaders-batch.md).

@@ -23,6 +23,22 @@ public interface Journal {
     return append(batches, Admission.AddedFields.NONE);
   }
 
+  /** Numbers of batches, and of their events. */
+  record Totals(long batches, long events) {
+    public static final Totals NONE = new Totals(0, 0);
+
+    public Totals plus(List<Batch> more) {
+      return new Totals(
+          batches + more.size(), events + more.stream().mapToLong(it -> it.events().size()).sum());
+    }
+  }
+
+  /**
+   * What this replica has proposed and then seen committed, even if it had lost the lead by then.
+   * So the replicas' totals add up to the journal, whichever of them gave the acknowledgement.
+   */
+  Totals savedAsLeader();
+
   /** Where the next batch begins, as {@link Outcome.Saved}, or why this replica cannot say. */
   CompletableFuture<Outcome> position();
 

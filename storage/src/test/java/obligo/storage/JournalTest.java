@@ -24,6 +24,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
@@ -111,6 +112,34 @@ class JournalTest {
       feed(cluster, 3, 6);
       answers.forEach(answer -> assertThat(answer.join()).isInstanceOf(Outcome.Unavailable.class));
       await("the old leader is told", () -> cluster.termLed(old) == 0);
+    }
+  }
+
+  @Test
+  void aBatchThatADeposedLeaderNeverAcknowledgedIsCountedOnce() throws Exception {
+    try (var cluster = Journals.cluster(root, 3).startAll()) {
+      feed(cluster, 0, 1);
+      int old = cluster.leader();
+      for (int seat : cluster.seats()) {
+        assertHolds(cluster, seat, 0, 1);
+        SlowSyncs.install(cluster.store(seat), () -> cluster.delaySync(seat, Integer.MAX_VALUE));
+      }
+      cluster.slowSyncMs = 500;
+      cluster.seats().stream().filter(seat -> seat != old).forEach(cluster.slowDisks::add);
+      // It is cut off while its followers are writing the batch.
+      var answer = cluster.at(old).append(List.of(epoch(1)));
+      answer.copy().completeOnTimeout(savedUpTo(2), 100, TimeUnit.MILLISECONDS).join();
+      cluster.cutOff(old);
+      cluster.slowDisks.clear();
+      feed(cluster, 1, 3);
+      cluster.revive(old);
+      cluster.seats().forEach(seat -> assertHolds(cluster, seat, 0, 3));
+
+      assertThat(
+              cluster.seats().stream()
+                  .mapToLong(seat -> cluster.at(seat).savedAsLeader().events())
+                  .sum())
+          .isEqualTo(LongStream.range(0, 3).map(it -> epoch(it).events().size()).sum());
     }
   }
 

@@ -88,8 +88,6 @@ public final class JournalReplica extends Replica {
   private JournalState state = new JournalState.Starting();
   private Position counted = Position.START;
   private long countedTerm = -1;
-  private long events;
-  private long batches;
 
   JournalReplica(
       Cluster cluster,
@@ -606,8 +604,6 @@ public final class JournalReplica extends Replica {
     core.noteSave((source.isPresent() ? clock.nowMs() : System.currentTimeMillis()) - arrivedMs);
     for (Batch batch : saved) {
       if (batch.next().isAfter(counted)) {
-        batches++;
-        events += batch.events().size();
         counted = batch.next();
         central.saved(batch);
         if (batch.end() != Batch.End.MORE) {
@@ -634,12 +630,12 @@ public final class JournalReplica extends Replica {
         leading() ? originMs : null);
   }
 
-  public synchronized long events() {
-    return events;
+  public long events() {
+    return journal.savedAsLeader().events();
   }
 
-  public synchronized long batches() {
-    return batches;
+  public long batches() {
+    return journal.savedAsLeader().batches();
   }
 
   /** Until its monitor has heard from the log, it cannot tell what an added event is. */

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param generation how often it had been moved or replaced when it started. The first release does
  *     not say
  * @param revision of its deployment file. See {@link obligo.node.deployment.ChangingFiles}
- * @param events those that it has acknowledged
+ * @param events those that it has saved as a leader
  * @param monitoring what it has sent from its monitoring port
  * @param copy what it has sent from its copy port
  * @param obligations those that its owners have sent to other monitors

@@ -110,6 +110,7 @@ final class JournalMachine implements Machine {
   private final Commands log;
   private final Runnable onEpochs;
   private final Rows rows;
+  private volatile Consumer<List<Batch>> onOwnBatches = _ -> {};
   private final CommitLog commits;
   private final EpochIndex index;
   private final PostIndex posts = new PostIndex();
@@ -319,6 +320,11 @@ final class JournalMachine implements Machine {
     return List.of();
   }
 
+  /** The listener is given the {@linkplain #expect expected} batches as they are committed. */
+  void whenOwnBatches(Consumer<List<Batch>> listener) {
+    onOwnBatches = listener;
+  }
+
   /** Says what the leader is about to submit, so that its monitor need not decode it. */
   void expect(long leaderTerm, List<Batch> batches) {
     var own = new Expected(leaderTerm, Recent.of(batches));
@@ -395,6 +401,7 @@ final class JournalMachine implements Machine {
         dropOldestRecent();
       }
       Recent own = expected.remove().recent();
+      onOwnBatches.accept(own.batches());
       recent.put(entry, own);
       recentBytes += own.bytes();
     }
