@@ -5,7 +5,6 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -20,11 +19,13 @@ import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import obligo.formats.InertOutput;
 import obligo.language.BadRules;
 import obligo.model.BadInput;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Help;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
@@ -81,8 +82,9 @@ public final class Obligo {
    * Makes that stream the standard output, in UTF-8 whatever the locale, and returns the status.
    */
   static int run(OutputStream results, String... arguments) {
+    System.setErr(InertOutput.over(System.err));
     var output = new StandardOutput(results);
-    System.setOut(new PrintStream(new BufferedOutputStream(output), true, StandardCharsets.UTF_8));
+    System.setOut(InertOutput.over(new BufferedOutputStream(output)));
     int status = commandLine(neededFor(arguments)).execute(arguments);
     System.out.flush();
     Optional<IOException> loss = output.loss();
@@ -115,6 +117,7 @@ public final class Obligo {
         .forEach(command -> line.addSubcommand(command.get()));
     line.getCommandSpec().version("obligo " + version()).usageMessage().footer(FOOTER);
     return line.setCaseInsensitiveEnumValuesAllowed(true)
+        .setColorScheme(Help.defaultColorScheme(Help.Ansi.OFF))
         .setExpandAtFiles(false)
         .setParameterExceptionHandler((misuse, _) -> explainMisuse(misuse))
         .setExecutionExceptionHandler((failure, command, _) -> explain(failure, command.getErr()));

@@ -99,6 +99,17 @@ class CommandsTest {
   }
 
   @Test
+  void aRecordsControlCharactersDoNotReachTheTerminal() throws IOException {
+    write("event a() rule r on e: a at n expect a at n");
+    Files.writeString(
+        Files.createDirectories(folder.resolve("trace")).resolve("n.jsonl"),
+        "{\"epoch\": x\033c\007\u009b}");
+    assertThat(run("backtest", folder).err())
+        .contains("001Bc")
+        .doesNotContain("\033", "\007", "\u009b");
+  }
+
+  @Test
   void aListWithDecimalCommasIsRefused() throws IOException {
     write("event a(p: decimal(2)) rule r on e: a(p in [9,99, 19,99]) at n expect a at n");
     assertThat(run("check", folder).err()).contains("a comma in a list begins another number");

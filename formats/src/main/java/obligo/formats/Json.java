@@ -218,6 +218,7 @@ public final class Json {
 
   /** A complaint about this value, for the caller to throw. */
   public BadInput bad(String problem) {
-    return new BadInput((path.isEmpty() ? "the document" : path) + " " + problem);
+    return new BadInput(
+        (path.isEmpty() ? "the document" : path.replace("\n", "\\n")) + " " + problem);
   }
 }

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import obligo.client.Endpoints;
+import obligo.formats.InertOutput;
 import obligo.formats.Sha256;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
@@ -48,6 +49,7 @@ public final class Connector {
 
   /** The arguments are the deployment file, and the names of the machine's processes. */
   public static void main(String[] arguments) throws IOException {
+    System.setErr(InertOutput.over(System.err));
     // Whoever started it starts it again.
     Thread.setDefaultUncaughtExceptionHandler(
         (_, failure) -> {

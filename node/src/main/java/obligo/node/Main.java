@@ -1,10 +1,10 @@
 package obligo.node;
 
-import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import obligo.formats.InertOutput;
 import obligo.model.BadInput;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.DeploymentFile;
@@ -52,7 +52,7 @@ public final class Main {
 
   private static void run(Path deploymentFile, String name, Optional<BackgroundWarmup.Work> work) {
     // A leader whose disk hangs must still step down, though it logs to the same disk.
-    System.setErr(new PrintStream(new ImpatientOutput(System.err), true, System.err.charset()));
+    System.setErr(InertOutput.over(new ImpatientOutput(System.err)));
     Thread.setDefaultUncaughtExceptionHandler(Main::endProcess);
     NativeLibraries.unpackIfNeededIn(
         Path.of(DeploymentFile.read(deploymentFile).process(name).data()));

@@ -52,7 +52,7 @@ final class JsonRecords implements RecordReader {
   }
 
   static BadInput givenTwice(String path) {
-    return new BadInput(path + " is given twice");
+    return new BadInput(path.replace("\n", "\\n") + " is given twice");
   }
 
   /** A flaw in the syntax is always thrown, since nothing after it can be trusted. */
