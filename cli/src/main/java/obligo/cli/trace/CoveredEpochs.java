@@ -1,5 +1,6 @@
 package obligo.cli.trace;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -53,6 +54,16 @@ record CoveredEpochs(
             .min()
             .orElseThrow();
     return times.epochAt(untilMs + 1);
+  }
+
+  /** The last file of each writer that stops in an earlier epoch than another. */
+  List<RecordFile> endingEarly() {
+    long lastEpoch = times.epochAt(files.stream().mapToLong(RecordFile::latestMs).max().orElse(0));
+    return filesOfEachWriter()
+        .flatMap(its -> its.stream().max(Comparator.comparingLong(RecordFile::latestMs)).stream())
+        .filter(last -> times.epochAt(last.latestMs()) < lastEpoch)
+        .distinct()
+        .toList();
   }
 
   /** Files that are not named after the writers are taken to hold the records of them all. */

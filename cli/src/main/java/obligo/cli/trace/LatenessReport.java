@@ -18,6 +18,8 @@ final class LatenessReport {
 
   private final Source source;
   private final List<RecordFile> files;
+  private final List<RecordFile> endingEarly;
+  private final List<MissingFile> missing;
   private final Set<String> undeclared = new LinkedHashSet<>();
   private final Set<String> neverGiven = new LinkedHashSet<>();
   private final long coveredFrom;
@@ -29,11 +31,14 @@ final class LatenessReport {
   private long worstMs;
 
   /** All its writers' files cover all its nodes from one epoch up to another. */
-  LatenessReport(Source source, List<RecordFile> files, long coveredFrom, long coveredBefore) {
-    this.coveredFrom = coveredFrom;
+  LatenessReport(
+      CoveredEpochs covered, Source source, List<MissingFile> missing, long coveredBefore) {
+    this.missing = missing;
+    this.endingEarly = covered.endingEarly();
+    this.coveredFrom = covered.firstWhole();
     this.coveredBefore = coveredBefore;
     this.source = source;
-    this.files = files;
+    this.files = covered.files();
     source.shape().events().forEach(entry -> neverGiven.add(entry.type()));
   }
 
@@ -71,6 +76,25 @@ final class LatenessReport {
     return Instant.ofEpochMilli(source.times().startMs(epoch));
   }
 
+  private String whyTimeIsUnknown() {
+    var lines = new StringBuilder();
+    for (RecordFile file : endingEarly) {
+      lines.append(
+          "  %s ends at %s, before other writers' files. If its writer stopped then, add a later record of any type%n"
+              .formatted(file.path(), Instant.ofEpochMilli(file.latestMs())));
+    }
+    for (MissingFile each : missing) {
+      lines.append(
+          "  a gap from %s to %s, since a file may be missing between %s and %s. If none is, join them%n"
+              .formatted(
+                  Instant.ofEpochMilli(each.earlier().latestMs()),
+                  Instant.ofEpochMilli(each.later().earliestMs()),
+                  each.earlier().path(),
+                  each.later().path()));
+    }
+    return lines.toString();
+  }
+
   String text() {
     String summary =
         "%s: %s from %s to %s, %,d repeated, %,d passed over%s%n"
@@ -89,6 +113,7 @@ final class LatenessReport {
             ? "  covered from %s to %s; at other times its events are unknown%n"
                 .formatted(startOf(coveredFrom), startOf(coveredBefore))
             : "  no whole epoch is covered for every writer and node, so some events are unknown throughout\n";
+    summary += whyTimeIsUnknown();
     if (!undeclared.isEmpty()) {
       summary +=
           "  passed over, since the rules declare no such events: %s%s%n"

@@ -47,7 +47,7 @@ final class SourceTrace implements AutoCloseable {
   private final long endEpoch;
 
   /** For the first epoch of each, the first after it. They do not overlap. */
-  private final NavigableMap<Long, Long> gapsOfBadLines = new TreeMap<>();
+  private final NavigableMap<Long, Long> innerGaps = new TreeMap<>();
 
   private final List<Cursor> cursors = new ArrayList<>();
   private final Queue<Cursor> unfinished =
@@ -96,11 +96,13 @@ final class SourceTrace implements AutoCloseable {
         .forEachOrdered(file -> cursors.add(new Cursor(file, cursors.size())));
     unfinished.addAll(cursors);
     sorter = new RecordSorter(times, schema);
-    report =
-        new LatenessReport(source, files, firstWhole, Collections.min(gapsFromByNode.values()));
-    files.stream()
-        .filter(file -> file.bad().count() > 0)
-        .flatMap(file -> spansOfBadLines(file, files))
+    List<MissingFile> missing = MissingFile.among(files, writers);
+    report = new LatenessReport(covered, source, missing, Collections.min(gapsFromByNode.values()));
+    Stream.concat(
+            missing.stream().map(MissingFile::span),
+            files.stream()
+                .filter(file -> file.bad().count() > 0)
+                .flatMap(file -> spansOfBadLines(file, files)))
         .sorted(Comparator.comparingLong(BadLines.Span::fromMs))
         .forEachOrdered(
             span -> addGap(times.epochAt(span.fromMs()), times.epochAt(span.untilMs()) + 1));
@@ -132,8 +134,8 @@ final class SourceTrace implements AutoCloseable {
 
   /** None may begin before the last one. */
   private void addGap(long from, long before) {
-    Map.Entry<Long, Long> last = gapsOfBadLines.lastEntry();
-    gapsOfBadLines.merge(
+    Map.Entry<Long, Long> last = innerGaps.lastEntry();
+    innerGaps.merge(
         last != null && from <= last.getValue() ? last.getKey() : from, before, Math::max);
   }
 
@@ -162,7 +164,7 @@ final class SourceTrace implements AutoCloseable {
       }
     }
     long next = batcher.nextEpoch();
-    Map.Entry<Long, Long> gap = gapsOfBadLines.floorEntry(next);
+    Map.Entry<Long, Long> gap = innerGaps.floorEntry(next);
     long gapsBefore =
         next >= gapsFrom
             ? endEpoch
@@ -170,8 +172,7 @@ final class SourceTrace implements AutoCloseable {
     long alikeBefore =
         next < gapsBefore
             ? gapsBefore
-            : Math.min(
-                gapsFrom, Objects.requireNonNullElse(gapsOfBadLines.higherKey(next), gapsFrom));
+            : Math.min(gapsFrom, Objects.requireNonNullElse(innerGaps.higherKey(next), gapsFrom));
     List<Batch> batches =
         batcher.batchesBefore(Math.min(completeBefore(), alikeBefore), firstWhole, gapsBefore);
     if (!batches.isEmpty()) {

@@ -127,6 +127,49 @@ class TraceTest {
     assertThat(backtest()).containsExactly("30.0 " + verdict);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "log.2, log, undecided",
+    "log-1, log-3, undecided",
+    "log-2030-01-31-10, log-2030-01-31-12, undecided",
+    "log.1, log, broken",
+    "log-1, log-2, broken",
+    "log-2030-01-31, log-2030-02-01, broken",
+    "log-20300131, log, broken"
+  })
+  void theTimeOfARotatedFileThatIsMissingIsUnknown(String older, String newer, String verdict)
+      throws IOException {
+    write(
+        "trace/till.jsonl",
+        line("sale", 1, 10_000) + line("sale", 2, 25_000) + line("sale", 3, 45_000));
+    write("trace/bank/" + older + ".jsonl", ticks(0, 20_000));
+    write("trace/bank/" + newer + ".jsonl", ticks(30_000, 50_000));
+
+    assertThat(backtest())
+        .containsExactlyInAnyOrder("100.0 broken", "250.0 " + verdict, "450.0 broken");
+    assertThat(report.contains("a file may be missing")).isEqualTo(verdict.equals("undecided"));
+  }
+
+  @Test
+  void aWritersFileThatEndsEarlyIsNamed() throws IOException {
+    write("sources.json", "{'sources': [{" + SOURCE + ", 'writers': ['a', 'b']}]}");
+    write("trace/till.jsonl", line("sale", 1, 0) + line("tick", 0, 5000));
+    write("trace/bank/a.jsonl", ticks(0, 5000));
+    write("trace/bank/b.jsonl", ticks(0, 500));
+
+    assertThat(backtest()).containsExactly("0.0 undecided");
+    assertThat(report)
+        .contains("b.jsonl ends at 2030-01-31T12:00:00.500Z")
+        .doesNotContain("a.jsonl");
+  }
+
+  @Test
+  void aBadRecordIsNamedByItsTime() throws IOException {
+    write("trace/till.jsonl", "{'type': 'sale', 'n': 'x', 'ts': " + NOON_MS + "}");
+
+    assertThatThrownBy(this::backtest).hasMessageContaining("time is \"" + NOON_MS);
+  }
+
   /** The bad line may be of any time between 20 s and 30 s, where the files a and b meet. */
   @ParameterizedTest
   @CsvSource({
