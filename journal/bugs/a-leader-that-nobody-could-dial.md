@@ -26,4 +26,4 @@ With a reader at the leader itself, the longest delay was 5.5 s without this and
 
 **Cost.** Such a read begins a second or two late, takes a round trip for each 128 KiB or so, and stays on the detour until it ends. A leader keeps 64 of them, and further ones make each other begin again from their cursors.
 
-**Still open.** `find`, `explain`, the console's lists and `status` still need the leader's HTTP port, and say that it did not answer.
+**Still open.** `find`, `explain`, the console's lists and `status` still need the leader's HTTP port, and say that it did not answer. `DeafLeaderTest.failuresAreListedToo` shows that, as **deaf-inquiries**.

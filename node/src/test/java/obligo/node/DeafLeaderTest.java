@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import obligo.formats.Json;
+import obligo.golden.KnownBug;
 import obligo.node.deployment.Machine;
 import obligo.node.deployment.PortPlan;
 import obligo.node.deployment.Settings;
@@ -22,25 +23,11 @@ class DeafLeaderTest {
   private static final String RULES =
       "event ask(id: int) rule small on q: ask at all expect q.id < 0";
 
-  /** Every other process has a wrong HTTP port for log-0, which leads a partition. */
   @Test
   void verdictsAreReadThoughTheirLeadersHttpPortIsOutOfReach(@TempDir Path folder)
       throws IOException, InterruptedException {
     try (var cluster = new LocalServers(folder, Settings.DEFAULT, RULES)) {
-      int port = cluster.deployment().process("log-0").ports().http();
-      int closed = PortPlan.free().next(Machine.LOCAL).http();
-      String misled =
-          Files.readString(cluster.file).replaceFirst("\\b" + port + "\\b", "" + closed);
-      Path theirs = Files.writeString(folder.resolve("of-others.json"), misled);
-      cluster.start("log-0");
-      List.of("log-1", "log-2", "a", "b", "c").forEach(each -> cluster.start(each, theirs));
-      Await.until(
-          "log-0 leads",
-          () ->
-              cluster.get("log-0", "/healthz").statusCode() == 200
-                  && "log-0".equals(cluster.status("log-0").partitions().getFirst().ledBy()));
-      ask(cluster, 0);
-      Await.until("all are logged", () -> cluster.get("log-0", PATH).body().lines().count() == 3);
+      logThreeBehindADeafLeader(cluster, folder);
       List<String> logged =
           cluster.get("log-0", PATH).body().lines().map(DeafLeaderTest::nameOf).toList();
 
@@ -65,6 +52,34 @@ class DeafLeaderTest {
         assertThat(read).containsExactlyInAnyOrder("a 0", "b 0", "c 0", "a 1", "b 1", "c 1");
       }
     }
+  }
+
+  @Test
+  @KnownBug(value = "deaf-inquiries", fails = "No answer came from partition 0")
+  void failuresAreListedToo(@TempDir Path folder) throws IOException {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT, RULES)) {
+      logThreeBehindADeafLeader(cluster, folder);
+
+      assertThat(cluster.get("a", "/v1/failures").body()).doesNotContain("No answer");
+    }
+  }
+
+  /** Every other process has a wrong HTTP port for log-0, which leads a partition. */
+  private static void logThreeBehindADeafLeader(LocalServers cluster, Path folder)
+      throws IOException {
+    int port = cluster.deployment().process("log-0").ports().http();
+    int closed = PortPlan.free().next(Machine.LOCAL).http();
+    String misled = Files.readString(cluster.file).replaceFirst("\\b" + port + "\\b", "" + closed);
+    Path theirs = Files.writeString(folder.resolve("of-others.json"), misled);
+    cluster.start("log-0");
+    List.of("log-1", "log-2", "a", "b", "c").forEach(each -> cluster.start(each, theirs));
+    Await.until(
+        "log-0 leads",
+        () ->
+            cluster.get("log-0", "/healthz").statusCode() == 200
+                && "log-0".equals(cluster.status("log-0").partitions().getFirst().ledBy()));
+    ask(cluster, 0);
+    Await.until("all are logged", () -> cluster.get("log-0", PATH).body().lines().count() == 3);
   }
 
   private static void ask(LocalServers cluster, long epoch) {
