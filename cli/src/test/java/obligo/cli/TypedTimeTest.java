@@ -27,6 +27,19 @@ class TypedTimeTest {
     assertThat(TypedTime.parse("--since", text, NOW)).isEqualTo(time);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "14:00, 16:00, 2030-01-31T13:00:00Z, 2030-01-31T15:00:00Z",
+    "23:00, 23:30, 2030-01-30T22:00:00Z, 2030-01-30T22:30:00Z",
+    "23:00, 0:05, 2030-01-30T22:00:00Z, 2030-01-30T23:05:00Z",
+    "23:00, 15m, 2030-01-30T22:00:00Z, 2030-01-31T14:15:10.500Z"
+  })
+  void aPeriodThatWouldBeginLaterTodayBeganYesterday(
+      String since, String until, Instant start, Instant end) {
+    assertThat(TypedTime.start("--since", since, NOW)).isEqualTo(start);
+    assertThat(TypedTime.end("--until", until, since, NOW)).isEqualTo(end);
+  }
+
   @Test
   void anythingElseIsRefusedWithExamples() {
     assertThatThrownBy(() -> TypedTime.parse("--since", "2pm", NOW))

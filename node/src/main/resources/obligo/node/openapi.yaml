@@ -1404,6 +1404,7 @@ components:
               from_ms: {type: integer, format: int64}
               until_ms: {type: integer, format: int64}
         assumes: {type: array, items: {enum: [LATENESS, ANY_WRITERS, FORGETTING, KAFKA, PAUSES, IDLE_CUT, ARRIVAL]}, description: The assumptions that its seals rest on. Exact writers need none.}
+        passed_over_types: {type: [array, "null"], items: {type: string}, description: The last 20 undeclared types that this leader has passed over.}
         first_empty_epoch: {type: [integer, "null"], format: int64, description: It has taken no record for this epoch or a later one.}
         settings_version: {type: integer, description: The version of the rules that gave it its settings.}
         widened_from: {type: object, additionalProperties: {type: integer, format: int64}, description: "By the id of a version that made events of records which it had passed over, the first epoch that it read by that version alone."}

@@ -325,6 +325,7 @@ public final class Batcher {
         onFresh.accept(record);
       } else if (record.flaw() == null) {
         passedOver++;
+        passedOverTypes.noteName(record.type());
       }
       long epoch = times.epochAt(record.timeMs());
       if (record.matters() && (isByArrival || epoch < nextEpoch)) {

@@ -2,8 +2,11 @@ package obligo.sources;
 
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 
 /**
  * The last epoch in which a source has passed over a record of each undeclared type, by the hash of
@@ -11,6 +14,8 @@ import java.util.SequencedMap;
  */
 public final class PassedOverTypes {
   private static final int MOST = 64;
+  private static final int MOST_NAMES = 20;
+  private static final int MOST_CHARS_OF_A_NAME = 80;
 
   /** Stands for all that had no room. */
   private static final int OTHERS = 1;
@@ -20,9 +25,26 @@ public final class PassedOverTypes {
   /** These are never forgotten, so that {@link #OTHERS} cannot hold their rules back for ever. */
   private final Map<Integer, Long> ofDeclared = new HashMap<>();
 
+  private final SequencedSet<String> latestNames = new LinkedHashSet<>();
+
   PassedOverTypes() {}
 
+  /** Only for the operator to read. Records that are mapped have no type. */
+  void noteName(String type) {
+    if (!type.isEmpty()) {
+      latestNames.addLast(type.substring(0, Math.min(type.length(), MOST_CHARS_OF_A_NAME)));
+    }
+    if (latestNames.size() > MOST_NAMES) {
+      latestNames.removeFirst();
+    }
+  }
+
+  List<String> latestNames() {
+    return latestNames.stream().sorted().toList();
+  }
+
   void noteDeclared(String type) {
+    latestNames.remove(type);
     ofDeclared.putIfAbsent(type.hashCode(), lastEpochOf(type, lastEpochs));
   }
 

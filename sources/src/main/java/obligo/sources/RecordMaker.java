@@ -19,6 +19,7 @@ import obligo.formats.BatchBytes;
 import obligo.formats.ByteWriter;
 import obligo.formats.EventJson;
 import obligo.formats.Json;
+import obligo.formats.NotDeclared;
 import obligo.formats.Vocabulary;
 import obligo.language.State;
 import obligo.model.BadInput;
@@ -216,11 +217,17 @@ public final class RecordMaker {
    */
   SourceRecord badOrThrow(
       BadInput flaw, String where, @Nullable String time, @Nullable String node, long nowMs) {
-    if (!source.badIsGap()) {
-      throw flaw;
-    }
-    String why = where + flaw.getMessage();
     long timeNs = timeOrNone(time, nowMs);
+    // A line of a shipper's post is no place in the service's log, but its time can be looked for.
+    String message =
+        flaw.getMessage()
+            + (time == null || timeNs == SourceRecord.NO_TIME
+                ? ""
+                : " (the record's time is " + Json.quote(time) + ")");
+    if (!source.badIsGap()) {
+      throw flaw instanceof NotDeclared ? flaw : new BadInput(message, flaw);
+    }
+    String why = where + message;
     // Its time has its gap once. Sent again after that has ended, it would else pass for late.
     SourceRecord.Id id =
         shape().id() == null || timeNs == SourceRecord.NO_TIME

@@ -61,7 +61,8 @@ final class SourceReport {
         state.notedSettings().version(),
         state.widenings.epochsByVersionId(),
         Assumption.of(state.source),
-        state.batcher.firstEmptyEpoch());
+        state.batcher.firstEmptyEpoch(),
+        state.batcher.passedOverTypes().latestNames());
   }
 
   private Optional<String> aboutTheOperator() {

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param assumes what its seals rest on
  * @param firstEmptyEpoch it has taken no record for this epoch or a later one. A process of an
  *     earlier release does not say
+ * @param passedOverTypes the last few that this leader has passed over. Nor does it say these
  */
 public record SourceStatus(
     String sealedUntil,
@@ -49,7 +50,8 @@ public record SourceStatus(
     int settingsVersion,
     Map<Long, Long> widenedFrom,
     List<Assumption> assumes,
-    @Nullable Long firstEmptyEpoch) {
+    @Nullable Long firstEmptyEpoch,
+    @Nullable List<String> passedOverTypes) {
   /** The last epoch that lacks an event of this type because that was not declared, or -1. */
   public long lastEpochWithout(String type) {
     return PassedOverTypes.lastEpochOf(type, lastPassedOver);
@@ -87,6 +89,7 @@ public record SourceStatus(
         settingsVersion,
         widenedFrom,
         assumes,
-        firstEmpty);
+        firstEmpty,
+        passedOverTypes);
   }
 }

@@ -71,6 +71,14 @@ class BadRecordsTest {
   }
 
   @Test
+  void theStatusNamesTheTypesThatArePassedOver() {
+    var node = new TestNode("'time': '/ts', 'unit': 'ms', 'lateness': '1s', 'writers': ['w']");
+    node.post("w", "{'type': 'renamed'} {'type': 'beat'} {'type': 'beat'}");
+
+    assertThat(node.status().passedOverTypes()).containsExactly("beat", "renamed");
+  }
+
+  @Test
   void aLateOneIsCountedAsLateAndLeavesAGapInTheFirstOpenEpoch() {
     var node = new TestNode(GUESSED);
     tickUntil(3000, node);

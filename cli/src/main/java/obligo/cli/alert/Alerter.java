@@ -143,7 +143,8 @@ final class Alerter {
           heartbeat.delivered();
         }
       } catch (IOException e) {
-        if (all) {
+        // An interruption closes the file. The next turn's sleep ends this, and the next run saves.
+        if (all && !Thread.currentThread().isInterrupted()) {
           System.err.println("cannot save " + file + ", so a restart will repeat alerts: " + e);
         }
       }

@@ -1,6 +1,9 @@
 package obligo.cli.operate;
 
 import java.io.IOException;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.function.Function;
 import obligo.cli.Subcommand;
 import obligo.cli.TypedTime;
 import obligo.node.inquiry.Findings;
@@ -30,7 +33,7 @@ public final class FindCommand implements Subcommand {
   @Option(
       names = {"--from", "--since"},
       paramLabel = "WHEN",
-      description = "Search from then on: 14:00 today, an ISO 8601 time, 15m ago, or an epoch.")
+      description = "Search from then on: the last 14:00, an ISO 8601 time, 15m ago, or an epoch.")
   @Nullable String from;
 
   @Option(
@@ -46,8 +49,8 @@ public final class FindCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    bound("from", "since", from);
-    bound("to", "until", to);
+    bound("from", "since", from, it -> TypedTime.start("--from", it));
+    bound("to", "until", to, it -> TypedTime.end("--to", it, Objects.toString(from, "")));
     inquiry
         .with("key", value)
         .with("node", nodes)
@@ -56,11 +59,12 @@ public final class FindCommand implements Subcommand {
     return 0;
   }
 
-  private void bound(String asEpoch, String asTime, @Nullable String typed) {
+  private void bound(
+      String asEpoch, String asTime, @Nullable String typed, Function<String, Instant> parse) {
     if (typed == null || typed.matches("[0-9]+")) {
       inquiry.with(asEpoch, typed);
     } else {
-      inquiry.with(asTime, TypedTime.parse("--" + asEpoch, typed));
+      inquiry.with(asTime, parse.apply(typed));
     }
   }
 }

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import obligo.cli.Words;
+import obligo.formats.Json;
 import obligo.node.report.ClusterStatus;
 import obligo.node.report.ClusterStatus.Member;
 import obligo.node.report.ClusterStatus.Node;
@@ -90,7 +91,13 @@ record StatusText(ClusterStatus status, boolean all) {
         .map(
             it ->
                 "%s: its replica of %s is %s"
-                    .formatted(member.name(), it.getKey(), it.getValue().replace('_', ' ')));
+                    .formatted(member.name(), it.getKey(), inWords(it.getValue())));
+  }
+
+  private static String inWords(String phase) {
+    return phase.equals("at_gate")
+        ? "waiting to hear how far the other replicas are"
+        : phase.replace('_', ' ');
   }
 
   /** The first few lines of one kind, and how many are left out. */
@@ -201,6 +208,7 @@ record StatusText(ClusterStatus status, boolean all) {
 
   private static String source(String node, SourceStatus source) {
     RecordCounts records = source.records();
+    List<String> types = requireNonNullElse(source.passedOverTypes(), List.of());
     String lateness =
         source.assumes().isEmpty()
             ? "exact"
@@ -217,6 +225,11 @@ record StatusText(ClusterStatus status, boolean all) {
                 records.late(),
                 records.repeated(),
                 records.passedOver())
+        + (types.isEmpty()
+            ? ""
+            : types.stream()
+                .map(Json::quote)
+                .collect(joining(", ", "    lately passed over, as undeclared: ", "\n")))
         + (records.bad() == null
             ? ""
             : "    %s left gaps; the last: %s%n"

@@ -44,7 +44,7 @@ public final class VerdictsCommand implements Subcommand {
   @Option(
       names = "--since",
       paramLabel = "TIME",
-      description = "Only instances from then on: 14:00 today, an ISO 8601 time, or 15m ago.")
+      description = "Only instances from then on: the last 14:00, an ISO 8601 time, or 15m ago.")
   String since = "";
 
   @Option(names = "--until", paramLabel = "TIME", description = "Only instances before then.")
@@ -57,8 +57,8 @@ public final class VerdictsCommand implements Subcommand {
             Map.of(
                 "follow", String.valueOf(follow),
                 "after", after,
-                "since", since.isEmpty() ? "" : TypedTime.parse("--since", since).toString(),
-                "until", until.isEmpty() ? "" : TypedTime.parse("--until", until).toString(),
+                "since", since.isEmpty() ? "" : TypedTime.start("--since", since).toString(),
+                "until", until.isEmpty() ? "" : TypedTime.end("--until", until, since).toString(),
                 "only", String.join(",", only),
                 "rule", String.join(",", rules),
                 "node", String.join(",", nodes)));

@@ -105,7 +105,7 @@ final class Warnings {
           (hasDeadline
                   ? "the deadline is over " + LONG_EPOCHS + " epochs away"
                   : "there is no deadline")
-              + " and the state store does not take this rule, so its open instances stay in memory, and the oldest keeps every journal from being trimmed",
+              + " and the state store does not take this rule, so its open instances stay in memory, and the oldest keeps the journals that it reads from being trimmed",
           rule.source().trigger() instanceof Trigger.OnEpoch
               ? "shorten the window, or write it as a rule of 'on start'"
               : "shorten the window, or look only at nodes that the triggering event names");
@@ -114,7 +114,7 @@ final class Warnings {
       costly(
           "it looks back more than "
               + LONG_EPOCHS
-              + " epochs, so all nodes must keep that much of their journals",
+              + " epochs, so the nodes that it reads must keep that much of their journals",
           "shorten the window, or declare a state that the earlier event turns on");
     }
   }

@@ -112,7 +112,8 @@ class StallsTest {
             1,
             Map.of(),
             List.of(),
-            0L);
+            0L,
+            null);
     var node =
         new Overview.Node(
             "a", "east", "a", false, false, 0L, 0L, 0, 0L, 0, 0, false, Map.of(), source);

@@ -49,8 +49,8 @@ class PlanTextTest {
           q: ask at a | eventually[0,5] reply(id == q.id) at all                       | a rendezvous.*all 3 nodes
           q: ask at a | eventually[0,5] reply(size > q.size) at here                   | there is no key
           q: ask at a | eventually[0,5] reply(id == q.id, tag != q.tag) at b           | tag must travel
-          q: ask at a | once[0,36000] reply(id == q.id) at here                        | looks back
-          epoch       | eventually reply at b                                          | no deadline
+          q: ask at a | once[0,36000] reply(id == q.id) at here                        | looks back.*nodes that it reads
+          epoch       | eventually reply at b                                          | no deadline.*journals that it reads
           """)
   void aRuleThatCannotStayCheapIsToldWhyAndHowToMendIt(String on, String expect, String reason) {
     assertThat(plan("rule r on " + on + " expect " + expect))

@@ -51,7 +51,7 @@ class StatusTextTest {
         .isEqualTo(
             """
             1 of 2 processes are up
-              r0: its replica of s0 is at gate
+              r0: its replica of s0 is waiting to hear how far the other replicas are
               s0 on m2 does not answer
             0 of 1 partitions of the log are led
               partition 0 has no leader
@@ -82,6 +82,11 @@ class StatusTextTest {
         .contains("\"lateness\" at b: no record is later");
   }
 
+  @Test
+  void theTypesThatASourcePassesOverAreNamed() {
+    assertThat(textOf(sourced("a"))).contains("passed over, as undeclared: \"Refunded\", \"tick\"");
+  }
+
   private static Node sourced(String name, Assumption... assumes) {
     var source =
         new SourceStatus(
@@ -104,7 +109,8 @@ class StatusTextTest {
             1,
             Map.of(),
             List.of(assumes),
-            0L);
+            0L,
+            List.of("Refunded", "tick"));
     return new Node(name, name, null, false, false, 0L, 0L, 0L, 0, Map.of(), false, source);
   }
 

@@ -70,7 +70,8 @@ class LookTest {
             1,
             Map.of(),
             List.of(),
-            0L);
+            0L,
+            null);
     var lead =
         new ProcessReport.Lead(
             null,

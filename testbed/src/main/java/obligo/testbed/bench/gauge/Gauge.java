@@ -51,6 +51,8 @@ public final class Gauge {
   private final boolean isHere;
   private long pid;
   private int sampledAt = -1;
+  private int steadyStartAt;
+  private int steadyEndAt;
   private Counters ofEarlierLives = Counters.ZERO;
   private Counters latest = Counters.ZERO;
   private Counters atSteadyStart = Counters.ZERO;
@@ -62,16 +64,24 @@ public final class Gauge {
   private int missedSamples;
 
   public Gauge(String name, Connection connection, Phases phases) {
+    this(
+        name,
+        connection.deployment().process(name).role(),
+        new Operator(connection.only(connection.deployment().process(name)).withPatience(PATIENCE)),
+        KernelGauge.isHere(connection.deployment().process(name).host()),
+        phases);
+  }
+
+  Gauge(String name, Deployment.Role role, Operator process, boolean isHere, Phases phases) {
     this.name = name;
-    this.role = connection.deployment().process(name).role();
-    this.process =
-        new Operator(connection.only(connection.deployment().process(name)).withPatience(PATIENCE));
+    this.role = role;
+    this.process = process;
     this.phases = phases;
     rssMib = new int[phases.steps()];
     cpuMs = new long[phases.steps()];
     monitoringBytes = new long[phases.steps()];
     events = new long[phases.steps()];
-    isHere = KernelGauge.isHere(connection.deployment().process(name).host());
+    this.isHere = isHere;
   }
 
   /** Runs until it is interrupted. */
@@ -91,13 +101,18 @@ public final class Gauge {
   /** A missed sample widens the steady part at either end, so it never flatters a share. */
   public synchronized Usage usage() {
     Counters end = atSteadyEnd == null ? latest : atSteadyEnd;
-    double steadyCpuS = end.cpuS() - atSteadyStart.cpuS();
+    double measuredCpuS = end.cpuS() - atSteadyStart.cpuS();
+    // Its readers divide by the steady part's length, and a process that is behind answers late.
+    int measuredS = (atSteadyEnd == null ? sampledAt : steadyEndAt) - steadyStartAt;
+    double share = Math.min(1, (double) phases.steadySeconds() / Math.max(1, measuredS));
+    var jobsS = threadsAtSteadyEnd.since(threadsAtSteadyStart, measuredCpuS);
+    jobsS.replaceAll((_, seconds) -> share * seconds);
     return new Usage(
         name,
         role,
         latest.cpuS(),
-        steadyCpuS,
-        threadsAtSteadyEnd.since(threadsAtSteadyStart, steadyCpuS),
+        share * measuredCpuS,
+        jobsS,
         maxRssMib,
         latest.traffic(),
         end.traffic().minus(atSteadyStart.traffic()),
@@ -110,16 +125,18 @@ public final class Gauge {
         events.clone());
   }
 
-  private synchronized void record(int second, Optional<ProcessReport> sample) {
+  synchronized void record(int second, Optional<ProcessReport> sample) {
     sample.ifPresentOrElse(it -> take(second, it), () -> missedSamples++);
     if (second <= phases.warmupSeconds()) {
       atSteadyStart = latest;
+      steadyStartAt = Math.max(0, sampledAt);
     }
     if (second == phases.warmupSeconds() && sample.isPresent()) {
       threadsAtSteadyStart = threads();
     }
     if (second >= phases.seconds() && atSteadyEnd == null && sample.isPresent()) {
       atSteadyEnd = latest;
+      steadyEndAt = second;
       threadsAtSteadyEnd = threads();
     }
   }
