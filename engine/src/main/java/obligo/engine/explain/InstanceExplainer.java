@@ -47,7 +47,8 @@ public final class InstanceExplainer {
     this.subject = subject;
     this.proof = subject.rule().proofOf(subject);
     this.nodes = nodes;
-    this.lastChance = subject.last() < FOREVER ? FOREVER : Epochs.plus(changedAt, -1);
+    boolean hasDeadline = subject.last() < FOREVER && subject.rule().rule().formula().hasDeadline();
+    this.lastChance = hasDeadline ? FOREVER : Epochs.plus(changedAt, -1);
   }
 
   /** Asks first about so many epochs on either side of the instance's. */

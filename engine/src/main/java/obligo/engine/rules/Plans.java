@@ -218,11 +218,14 @@ public final class Plans {
    * An instance that the epochs up to this one do not decide is undecided.
    */
   public long lastChance(int version, int rule) {
-    boolean mayEnd =
-        version < lookBacks.size()
-            && allLookups(version(version).rule(rule))
-                .anyMatch(each -> each.last() == Epochs.FOREVER);
+    boolean mayEnd = version < lookBacks.size() && hasNoDeadline(version(version).rule(rule));
     return mayEnd ? abandonments.lastEpochOf(rulebook.version(version), rule) : Epochs.FOREVER;
+  }
+
+  /** As it is written, even if its plan reads nothing without end. */
+  private static boolean hasNoDeadline(RulePlan rule) {
+    return !rule.source().formula().hasDeadline()
+        || allLookups(rule).anyMatch(each -> each.last() == Epochs.FOREVER);
   }
 
   /** Whether an operator has given up the instances that a node starts in this epoch. */

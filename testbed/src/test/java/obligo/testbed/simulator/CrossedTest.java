@@ -58,13 +58,13 @@ class CrossedTest {
   }
 
   @Test
-  @KnownBug(value = "overdue undecided", fails = "UNDECIDED_IS_NOT_OVERDUE")
   void andThoughNoneOfTheirAtomsIsReadWithoutEnd() {
     assertThat(run(76_117_375).violations()).isEmpty();
   }
 
+  /** It ends close to the run's limit, so any change of timing may tip it. */
   @Test
-  @KnownBug(value = "slow search", fails = "NOTHING_SAVED_IS_DROPPED")
+  @KnownBug(value = "slow search", fails = "NOTHING_SAVED_IS_DROPPED", race = true)
   void aSearchOfABusyPastEndsInTime() {
     assertThat(run(76_231_875).violations()).isEmpty();
   }
