@@ -30,15 +30,21 @@ The notice that a change is coming does not, since it ends the grant at the epoc
 
 A lease no longer waits for a grant that merely follows the partition's own. That grant is ahead of it in the log, so a partition that it halts gives no lease. And a new round begins in place of each repeated call to the control log.
 
+## A hub whose steps are long
+
+The log's server acted only at the end of a hub's step, so the request, the control log's answer and the log's reply each waited out up to two. A new hub on a full machine took 3 to 5 s for leases in the same run.
+Now a step in which a lease has got on is for the log alone, though never two running. To bound every step was [rejected before](a-starved-leader.md), since rounds would begin with part of their input.
+
 ## Each change by itself
 
-`LeaseBehindABacklogTest` has one case for each, in the simulator, which repeats exactly.
+`LeaseBehindABacklogTest` and `LeaseAtABusyHubTest` have one case for each, in the simulator, which repeats exactly.
 
 | a new monitor's wait for its lease | before | now |
 | --- | --- | --- |
 | the state machine has a backlog of about 15 s | 14.9 s | 2.2 s |
-| each commit takes 2 s | 2.8 s in the first try, and up to two commits | under 2.3 s |
+| each commit takes 2 s | 2.8 s, in the first try that was over the limit | under 2.3 s |
 | the control log's answer takes 1 s, and another node has just asked | 2.0 s | under 1.4 s |
+| the hub has far more searches than time: the mean and the worst of six | 3.7 and 10.3 s | 2.5 and 5.4 s |
 
 ## Cost
 

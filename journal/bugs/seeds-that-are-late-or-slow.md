@@ -11,4 +11,4 @@ Found by the simulator, which a model ran on 41,100 fresh crossed seeds and on e
 | 76119680 | One verdict takes 547 ms | The same at `8652565d` |
 | 4 of 24 in the mode `hostile`, and 8 of 24 in `loaded` | They break the mode's checks | The six that were compared fail at `8652565d` too. Seven of `loaded` pass without the simulator's tiny limits. Those of `hostile` are not traced |
 
-**Tests.** `CrossedTest` has 76231125 and 76117375, which pass, and 76231875 with `slow search`.
+**Tests.** `CrossedTest` has 76231125 and 76117375, which pass, and 76231875 with `slow search`. That one may pass: it ends so close to its limit that quicker leases tipped it, and its cause is not fixed.

@@ -66,6 +66,7 @@ public final class HubMonitor implements Monitor {
   private final Queue<Runnable> fromLogServer = new ArrayDeque<>();
 
   private @Nullable GlobalOwner owner;
+  private boolean hasGivenWay;
   private long nowMs;
   private long progressAtMs = Long.MIN_VALUE;
   private long recordAtMs = Long.MIN_VALUE;
@@ -136,9 +137,7 @@ public final class HubMonitor implements Monitor {
   public long step(long timeMs) {
     nowMs = timeMs;
     parallelism.beginStep(workDone(), nowMs);
-    while (!fromLogServer.isEmpty()) {
-      fromLogServer.remove().run();
-    }
+    passOnFromTheLogServer();
     Producers.requireStanding(producer);
     logServer.requireSound();
     var _ =
@@ -149,8 +148,11 @@ public final class HubMonitor implements Monitor {
     }
     sessions.deliver(nowMs);
     producer.noteAddressedAs(sessions.transport().addressedAs());
-    long nextMs = nowMs + context.epochMs();
-    if (owner != null) {
+    hasGivenWay = givesWay();
+    long nextMs = hasGivenWay ? nowMs : nowMs + context.epochMs();
+    if (hasGivenWay) {
+      passOnFromTheLogServer();
+    } else if (owner != null) {
       membership.keepInTouch(nowMs);
       tendLanes();
       nextMs = Math.min(nextMs, router.step(nowMs, context.limits().workAStep()));
@@ -162,6 +164,20 @@ public final class HubMonitor implements Monitor {
     nextMs = Math.min(nextMs, logServer.step(nowMs));
     nextMs = Math.min(nextMs, sessions.flush());
     return fromLogServer.isEmpty() ? nextMs : nowMs;
+  }
+
+  private void passOnFromTheLogServer() {
+    while (!fromLogServer.isEmpty()) {
+      fromLogServer.remove().run();
+    }
+  }
+
+  /**
+   * Whether this step is for the log alone. All who ask a node wait for its lease, which needs
+   * three steps, and those of a hub that is behind are long. It never gives way twice running.
+   */
+  private boolean givesWay() {
+    return !hasGivenWay && logServer.holdsUpALease();
   }
 
   /** Takes a packet for one of its lanes, which may have yet to start. */
@@ -287,6 +303,11 @@ public final class HubMonitor implements Monitor {
     public void accept(Obligations batch, long answeredThrough, Reply reply) {
       sessions.noteAge(router.newestEpoch() - batch.lastEpoch());
       router.accept(batch, answeredThrough, reply);
+    }
+
+    @Override
+    public boolean hasTime() {
+      return !givesWay();
     }
 
     @Override

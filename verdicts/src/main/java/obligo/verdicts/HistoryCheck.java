@@ -57,7 +57,7 @@ final class HistoryCheck {
 
   /** Returns when to call again, or Long.MAX_VALUE. The partition's standing must be known. */
   long step(long nowMs, Consumer<Envelope> toTheLog) {
-    while (rounds.stream().anyMatch(each -> each.isAnswered) && control.isLevel()) {
+    while (hasPassedAny()) {
       rounds.removeFirst().requests.forEach(toTheLog);
     }
     if (!waiting.isEmpty() && mayBeginARound(nowMs)) {
@@ -67,6 +67,11 @@ final class HistoryCheck {
     return rounds.isEmpty() || rounds.getLast().isAnswered
         ? Long.MAX_VALUE
         : askIfDue(rounds.getLast(), nowMs);
+  }
+
+  /** Whether the next step gives requests to the log. */
+  boolean hasPassedAny() {
+    return !rounds.isEmpty() && rounds.stream().anyMatch(it -> it.isAnswered) && control.isLevel();
   }
 
   /** A new one takes the place of a repeated call, so the control log gets no more calls. */

@@ -83,6 +83,7 @@ public final class VerdictLogServer {
   private final DiskWarning diskWarning;
   private boolean hasBegun;
   private boolean hasServed;
+  private boolean hasALeaseGotOn;
   private @Nullable ColdStart cold;
   private String haltReason = "";
 
@@ -243,6 +244,11 @@ public final class VerdictLogServer {
     return control.limitOfChange();
   }
 
+  /** Whether a lease waits for the next {@link #step}, or for what was sent since the last. */
+  public boolean holdsUpALease() {
+    return hasALeaseGotOn || history.hasPassedAny();
+  }
+
   /** Proposes what has waited long enough. Returns when to call again, or Long.MAX_VALUE. */
   public long step(long nowMs) {
     lastMs = nowMs;
@@ -254,7 +260,7 @@ public final class VerdictLogServer {
     if (cold == null) {
       expectChangeIfDue(nowMs);
     }
-    long historyMs = hasBegun ? history.step(nowMs, this::gather) : Long.MAX_VALUE;
+    long historyMs = hasBegun ? history.step(nowMs, this::gatherAtOnce) : Long.MAX_VALUE;
     feedTheLog();
     if (nowMs >= dueMs) {
       propose();
@@ -264,6 +270,7 @@ public final class VerdictLogServer {
       // A retention is applied only every so many entries, and the owners may now write none.
       dueMs = Math.min(dueMs, proposedMs + EMPTY_COMMAND_MS);
     }
+    hasALeaseGotOn = false;
     long auditMs = hasBegun ? audit.step(nowMs) : Long.MAX_VALUE;
     return LongStream.of(distributor.step(nowMs), auditMs, controlMs, historyMs, dueMs, expectAtMs)
         .min()
@@ -336,7 +343,11 @@ public final class VerdictLogServer {
 
   /** These are few, and all owners may be waiting, so they need no room. */
   private void proposeAtOnce(Message message) {
-    gather(new Envelope(layout.hub(partition), 0, message));
+    gatherAtOnce(new Envelope(layout.hub(partition), 0, message));
+  }
+
+  private void gatherAtOnce(Envelope envelope) {
+    gather(envelope);
     dueMs = Math.min(dueMs, lastMs);
   }
 
@@ -362,6 +373,7 @@ public final class VerdictLogServer {
 
   /** The hub shares its partition's history, so its failover need not wait for the control log. */
   private void askForALease(Envelope request) {
+    hasALeaseGotOn = true;
     if (layout.isHub(request.owner())) {
       gather(request);
     } else {
@@ -440,6 +452,7 @@ public final class VerdictLogServer {
     if (!chunks.allows(owner, whole.nonce() + from, to - from, lastMs)) {
       return;
     }
+    hasALeaseGotOn = true;
     byte[] bytes = Arrays.copyOfRange(whole.bytes(), from, to);
     var chunk =
         new Message.Grant(
