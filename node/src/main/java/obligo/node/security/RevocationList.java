@@ -51,11 +51,12 @@ record RevocationList(Secrets secrets) {
   }
 
   /**
-   * A rotation deletes the old key early, after which only that authority's last list can serve.
+   * If an earlier release began the rotation, the old key is gone and only its last list can serve.
    */
   private Optional<String> listOf(X509Certificate authority, List<X509Certificate> revoked)
       throws IOException {
-    for (Path key : List.of(secrets.authorityKey(), secrets.nextAuthorityKey())) {
+    for (Path key :
+        List.of(secrets.authorityKey(), secrets.nextAuthorityKey(), secrets.formerAuthorityKey())) {
       Optional<Authority> signer = Authority.ifKeyOf(key, authority);
       if (signer.isPresent()) {
         return Optional.of(signer.get().listAsRevoked(revoked));

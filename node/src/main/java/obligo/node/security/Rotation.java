@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import obligo.formats.DurableFiles;
+import obligo.formats.SecretFiles;
 import obligo.model.BadInput;
 import obligo.node.deployment.ProcessSpec;
 
@@ -31,6 +32,8 @@ public record Rotation(Secrets secrets, List<ProcessSpec> processes) {
       throw new BadInput("no rotation has begun. Run this with --rotate begin first");
     }
     if (DurableFiles.exists(nextKey())) {
+      DurableFiles.replaceSecret(
+          secrets.formerAuthorityKey(), SecretFiles.read(secrets.authorityKey()));
       Files.move(nextKey(), secrets.authorityKey(), StandardCopyOption.ATOMIC_MOVE);
       DurableFiles.sync(secrets.folder());
     }
@@ -46,6 +49,7 @@ public record Rotation(Secrets secrets, List<ProcessSpec> processes) {
     }
     DurableFiles.replaceSecret(secrets.authorityCertificate(), present.certificatePem());
     new RevocationList(secrets).publish();
+    Files.deleteIfExists(secrets.formerAuthorityKey());
   }
 
   private boolean isUnderWay() {

@@ -60,6 +60,11 @@ public record Secrets(Path folder) {
     return folder.resolve("next-ca.key");
   }
 
+  /** Exists only during the second step, in which it signs nothing but lists of revocations. */
+  Path formerAuthorityKey() {
+    return folder.resolve("former-ca.key");
+  }
+
   /** A process's key and certificate, in PEM. */
   public Path identity(String process) {
     return folder.resolve("processes").resolve(process + ".pem");

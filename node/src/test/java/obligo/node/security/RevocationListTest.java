@@ -71,6 +71,23 @@ class RevocationListTest {
   }
 
   @Test
+  void aRevocationInTheMiddleOfARotationIsListedForBothAuthorities() throws Exception {
+    X509Certificate stolen = certificateOf(0);
+    X509Certificate old = certificateOf(1);
+    rotation.begin();
+    rotation.issue();
+    X509Certificate stolenSince = certificateOf(0);
+
+    secrets.revokeAndRenew(A);
+
+    assertThat(secrets.revocationList()).exists();
+    assertThat(verdicts(stolen, stolenSince, old, certificateOf(0), certificateOf(1)))
+        .containsExactly("REVOKED", "REVOKED", "good", "good", "good");
+    rotation.finish();
+    assertThat(secrets.formerAuthorityKey()).doesNotExist();
+  }
+
+  @Test
   void noneIsPublishedThatMayLackACertificate() throws Exception {
     Files.delete(secrets.folder().resolve("issued"));
     secrets.revokeAndRenew(A);
@@ -83,6 +100,7 @@ class RevocationListTest {
 
     rotation.begin();
     rotation.issue();
+    Files.delete(secrets.formerAuthorityKey());
     secrets.revokeAndRenew(A);
     assertThat(secrets.revocationList()).as("the old key is gone").doesNotExist();
   }
