@@ -21,6 +21,8 @@ import obligo.formats.Format;
 import obligo.formats.PrivateFiles;
 import obligo.language.FolderListing;
 import obligo.language.Rulebook;
+import obligo.model.BadInput;
+import obligo.model.Topology;
 import obligo.node.deployment.AddedNodes;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Deployment;
@@ -114,8 +116,13 @@ record Restore(BackupFolder backups, Manifest manifest, DataFolder target, boole
                 it -> control.lostProcesses().contains(new LostProcess(it.name(), it.generation())))
             .map(ProcessSpec::name)
             .collect(Collectors.toSet());
+    return withNodesOf(control.rulebook().newest().topology(), lost, ofBackup);
+  }
+
+  static Deployment withNodesOf(Topology later, Set<String> lost, Deployment ofBackup) {
+    requireSameNumbers(later, ofBackup.names());
     Deployment deployment = ofBackup;
-    for (String node : control.rulebook().newest().topology().nodes()) {
+    for (String node : later.nodes()) {
       Deployment before = deployment;
       // The numbers of hubs have no name.
       if (!node.isEmpty() && before.names().number(node).isEmpty()) {
@@ -131,6 +138,19 @@ record Restore(BackupFolder backups, Manifest manifest, DataFolder target, boole
       }
     }
     return deployment;
+  }
+
+  /** A backup's deployment may have a node whose change of the rules had not been logged. */
+  private static void requireSameNumbers(Topology later, Topology ofBackup) {
+    for (int number = 0;
+        number < Math.min(later.nodes().size(), ofBackup.nodes().size());
+        number++) {
+      if (!later.name(number).equals(ofBackup.name(number))) {
+        throw new BadInput(
+            "the later rules have added the node %s where this backup's deployment has added %s, so they are of another cluster's history. Choose others with --rules PATH, give --without-later-rules, or restore a backup from before either node"
+                .formatted(later.name(number), ofBackup.name(number)));
+      }
+    }
   }
 
   private void dropSinks() throws IOException {
