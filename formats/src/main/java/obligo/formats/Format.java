@@ -146,7 +146,8 @@ public enum Format {
   /** Version 4 drops the settings of the old core. */
   DEPLOYMENT_FILE(Scope.EXTERNAL, 'D', 3, 4),
 
-  TOKEN_FILE(Scope.EXTERNAL, 'T', 1, 2);
+  /** Version 3 names the tokens that were revoked. */
+  TOKEN_FILE(Scope.EXTERNAL, 'T', 1, 3);
 
   /** Who must agree on a format's version. */
   public enum Scope {

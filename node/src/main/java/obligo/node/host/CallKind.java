@@ -24,7 +24,8 @@ enum CallKind {
   CONTROL_RELAY,
   REFUSAL,
   REFUSED_TOKEN,
-  OUTCOME;
+  OUTCOME,
+  REVOCATIONS;
 
   private static final CallKind[] ALL = values();
 

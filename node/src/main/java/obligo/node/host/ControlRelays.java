@@ -71,6 +71,11 @@ final class ControlRelays {
     return !relays.isEmpty();
   }
 
+  /** Those that this process calls for the control log: its relays, or else the seats. */
+  List<String> called() {
+    return areUsed() ? relays : controlSeats;
+  }
+
   /**
    * The processes of its partition and of the next, which serve if its own are all away. The seat
    * that usually leads comes last, since it has the most to do.

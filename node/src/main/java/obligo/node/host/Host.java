@@ -49,6 +49,7 @@ import obligo.node.report.Trouble;
 import obligo.node.report.Usage;
 import obligo.node.security.Identity;
 import obligo.node.security.Keyring;
+import obligo.node.security.RevocationsCopy;
 import obligo.node.security.Tokens;
 import obligo.node.security.Umask;
 import obligo.sources.SourceHistory;
@@ -101,6 +102,8 @@ public final class Host implements AutoCloseable {
   private final SilenceCalls silences;
   private final RefusalCalls refusals;
   private final RefusedTokenCalls refusedTokens;
+  private final RevocationCalls revocations;
+  private final RevocationsCopy revocationsCopy;
   private final StreamCalls streams;
   private final AgreedClock clock;
   private final SinkReports sinks;
@@ -178,6 +181,11 @@ public final class Host implements AutoCloseable {
             this::isClosed);
     streams = new StreamCalls(lost.sparing(calls));
     control = new ControlCalls(name, cluster, lost.sparing(calls), new HostHealth(jvm, copy));
+    revocations =
+        new RevocationCalls(
+            name, tokens.revoked(), control.relays().called(), this::peers, lost.sparing(calls));
+    revocationsCopy =
+        new RevocationsCopy(Path.of(directory.process(name).data()), tokens.revoked());
     lease =
         new IngestLease(
             witnesses(),
@@ -277,6 +285,7 @@ public final class Host implements AutoCloseable {
                         ? serve(name, request, opened, time)
                         : calls.call(process, group, request));
     calls.listen((caller, request) -> serve(caller, request, opened, time));
+    revocations.tend();
     silences.start();
     control.open(opened, deployment);
     var ownWitness = new ControlWitness(folder, control, lost);
@@ -421,6 +430,7 @@ public final class Host implements AutoCloseable {
       case STREAM -> streams.serve(request);
       case REFUSAL -> refusals.serve(request);
       case REFUSED_TOKEN -> refusedTokens.serve(request);
+      case REVOCATIONS -> revocations.serve(request);
       case SILENCE -> silences.serve(request);
       case CLOSE_WITNESS ->
           CloseWitnesses.serve(
@@ -453,6 +463,11 @@ public final class Host implements AutoCloseable {
     } else if (replica != null && replica.mayHearOthers()) {
       replica.deliver(from, to, packet);
     }
+  }
+
+  /** Whether this process has just had the processor time that it wanted. */
+  public boolean hasCoresToSpare() {
+    return jvm.waits().hasRoom();
   }
 
   public boolean watchesTheSinks() {
@@ -693,6 +708,8 @@ public final class Host implements AutoCloseable {
     replacements.review();
     var _ = lease.refusal();
     clock.tend();
+    revocations.tend();
+    revocationsCopy.saveIfChanged();
     Optional.ofNullable(store).ifPresent(opened -> lost.names().forEach(opened::giveUpOn));
     Optional.ofNullable(standIns).ifPresent(StandIns::tend);
     if (!watchesTheSinks()) {
@@ -765,7 +782,9 @@ public final class Host implements AutoCloseable {
                     .ledgersClock()
                     .complaint()
                     .ifPresent(why -> all.add(Trouble.Cause.WRONG_CLOCK.of(journal.name(), why))));
-    Stream.concat(keyring.complaints().stream(), tokens.complaint().stream())
+    Stream.concat(
+            keyring.complaints().stream(),
+            Stream.of(tokens.complaint(), revocationsCopy.complaint()).flatMap(Optional::stream))
         .forEach(why -> all.add(Trouble.Cause.BAD_SECRET.of(name, why)));
     all.addAll(sinks.troubles());
     alerter.trouble().ifPresent(all::add);

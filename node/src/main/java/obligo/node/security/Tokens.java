@@ -7,9 +7,11 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -18,6 +20,7 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import obligo.formats.DurableFiles;
 import obligo.formats.Format;
 import obligo.formats.PrivateFiles;
@@ -27,17 +30,19 @@ import obligo.model.BadInput;
 
 /**
  * The file of bearer tokens: a line that gives its format, then one a line, as its SHA-256 and its
- * role, and a line that shows that the file is whole. A token is 256 random bits, so a fast hash
- * keeps it as safe as a slow one would, and the time that it takes to look a hash up tells nothing
- * of any token.
+ * role, then a line for each that was revoked, and a line that shows that the file is whole. A
+ * token is 256 random bits, so a fast hash keeps it as safe as a slow one would, and the time that
+ * it takes to look a hash up tells nothing of any token.
  */
 public final class Tokens {
   /** The file beside a restored cluster's tokens that has its backup's, and any that it revoked. */
   public static final String EVER_LISTED = "tokens-of-backup";
 
   private static final String FORMAT = "format ";
+  private static final String REVOKED = "revoked ";
   private static final String END = "end";
   private static final Pattern FORMAT_LINE = Pattern.compile(FORMAT + "(\\d{1,9})\\R");
+  private static final Pattern REVOKED_LINE = Pattern.compile(REVOKED + "([0-9a-f]{64})");
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** A copy empties the file before it fills it, which should put off no request. */
@@ -45,6 +50,7 @@ public final class Tokens {
 
   private final Path file;
   private final WatchedSecret watched;
+  private final RevokedTokens revoked = new RevokedTokens();
   private volatile Map<String, Grant> byHash;
 
   Tokens(Path file) {
@@ -55,6 +61,11 @@ public final class Tokens {
 
   public Path file() {
     return file;
+  }
+
+  /** Those that the file has ever named as revoked, and any that others have added. */
+  public RevokedTokens revoked() {
+    return revoked;
   }
 
   /**
@@ -69,6 +80,7 @@ public final class Tokens {
     String text = "";
     try {
       text = SecretFiles.read(file);
+      revoked.addAll(revokedIn(text));
       if (text.endsWith("\n") || !isFresh()) {
         byHash = parse(text);
       }
@@ -106,7 +118,7 @@ public final class Tokens {
    * Whether a token that was unknown may yet be good: the file is unusable, or has changed since.
    */
   public synchronized boolean mayBeGood(String token) {
-    return complaint().isPresent() || check(token).isPresent();
+    return !revoked.has(hash(token)) && (complaint().isPresent() || check(token).isPresent());
   }
 
   /** The start of a token's hash, which may be stored anywhere. */
@@ -114,11 +126,13 @@ public final class Tokens {
     return HexFormat.fromHexDigitsToLong(hash(token), 0, 2 * Long.BYTES);
   }
 
-  /** Whether the file, as it is now, can be used and lacks the token with this fingerprint. */
+  /** Whether the token with this fingerprint was revoked, or the file is usable and lacks it. */
   public synchronized boolean isRevoked(long fingerprint) {
     refresh();
     String start = HexFormat.of().toHexDigits(fingerprint);
-    return complaint().isEmpty() && byHash.keySet().stream().noneMatch(it -> it.startsWith(start));
+    return revoked.has(start)
+        || (complaint().isEmpty()
+            && byHash.keySet().stream().noneMatch(it -> it.startsWith(start)));
   }
 
   private Map<String, Grant> stillListedIn(String text) {
@@ -144,24 +158,47 @@ public final class Tokens {
 
   /** Withdraws every token of a role, and says how many there were. */
   public int revoke(Grant grant) throws IOException {
+    return revoke(grant, List.of());
+  }
+
+  /** The same but for these tokens, which must be good ones of that role. */
+  public int revoke(Grant grant, List<String> kept) throws IOException {
     requireWholeIfThere();
+    if (!kept.stream().allMatch(token -> check(token).equals(Optional.of(grant)))) {
+      throw new BadInput(
+          "a token that is to be kept is not one of " + grant.text() + ", so none was revoked");
+    }
+    List<String> spared = kept.stream().map(Tokens::hash).toList();
     if (Files.exists(file.resolveSibling(EVER_LISTED))) {
       Map<String, Grant> now = listed();
       var _ = new Tokens(file.resolveSibling(EVER_LISTED)).edit(all -> all.putAll(now));
     }
-    return -edit(all -> all.values().removeIf(grant::equals));
+    return -edit(
+        all -> {
+          List<String> gone =
+              all.keySet().stream()
+                  .filter(it -> grant.equals(all.get(it)) && !spared.contains(it))
+                  .toList();
+          // A line that was written by hand may hold no hash, and then never granted anything.
+          revoked.addAll(revokedIn(textOf(Map.of(), gone)));
+          gone.forEach(all::remove);
+        });
   }
 
   /** Withdraws every token that the other file does not list, and says how many those were. */
   public int keepOnlyThoseIn(Path other) throws IOException {
-    Map<String, Grant> kept = new Tokens(other).parse(SecretFiles.read(other));
+    String text = SecretFiles.read(other);
+    Map<String, Grant> kept = new Tokens(other).parse(text);
+    revoked.addAll(revokedIn(text));
     return -edit(all -> all.entrySet().retainAll(kept.entrySet()));
   }
 
   /** Withdraws every token that one file lists and a later one does not, and says how many. */
   public int withdrawThoseDropped(Path earlier, Path later) throws IOException {
     Set<String> dropped = new Tokens(earlier).parse(SecretFiles.read(earlier)).keySet();
-    dropped.removeAll(new Tokens(later).parse(SecretFiles.read(later)).keySet());
+    String text = SecretFiles.read(later);
+    dropped.removeAll(new Tokens(later).parse(text).keySet());
+    revoked.addAll(revokedIn(text));
     return -edit(all -> all.keySet().removeAll(dropped));
   }
 
@@ -175,7 +212,8 @@ public final class Tokens {
   }
 
   public Optional<Grant> check(String token) {
-    return Optional.ofNullable(byHash.get(hash(token)));
+    String hash = hash(token);
+    return revoked.has(hash) ? Optional.empty() : Optional.ofNullable(byHash.get(hash));
   }
 
   /** Commands that run side by side take turns. Returns how many tokens it added. */
@@ -186,23 +224,39 @@ public final class Tokens {
       Map<String, Grant> all = listed();
       int before = all.size();
       change.accept(all);
-      DurableFiles.replaceSecret(
-          file,
-          all.entrySet().stream()
-              .map(Tokens::lineOf)
-              .collect(
-                  Collectors.joining(
-                      "\n", FORMAT + Format.TOKEN_FILE.version() + "\n", "\n" + END + "\n")));
+      all.keySet().removeIf(revoked::has);
+      DurableFiles.replaceSecret(file, textOf(all, revoked.all()));
       byHash = all;
       return all.size() - before;
     }
+  }
+
+  static String textOf(Map<String, Grant> granted, Collection<String> revoked) {
+    return Stream.concat(
+            granted.entrySet().stream().map(Tokens::lineOf), revoked.stream().map(REVOKED::concat))
+        .collect(
+            Collectors.joining(
+                "\n", FORMAT + Format.TOKEN_FILE.version() + "\n", "\n" + END + "\n"));
+  }
+
+  /**
+   * A revocation is for good, so only a whole hash counts, whatever else is wrong with the file.
+   */
+  static List<String> revokedIn(String text) {
+    return text.lines()
+        .map(line -> REVOKED_LINE.matcher(line.strip()))
+        .filter(Matcher::matches)
+        .map(line -> line.group(1))
+        .toList();
   }
 
   /**
    * There is no file until the first token is made. A process learns more from {@link #refresh}.
    */
   private Map<String, Grant> listed() {
-    return Files.notExists(file) ? new LinkedHashMap<>() : parse(SecretFiles.read(file));
+    String text = Files.notExists(file) ? "" : SecretFiles.read(file);
+    revoked.addAll(revokedIn(text));
+    return parse(text);
   }
 
   private boolean isFresh() {
@@ -226,6 +280,7 @@ public final class Tokens {
     text.lines()
         .skip(version.isPresent() ? 1 : 0)
         .filter(line -> !line.isBlank() && !line.strip().equals(END))
+        .filter(line -> !REVOKED_LINE.matcher(line.strip()).matches())
         .map(line -> line.strip().split(" +", 2))
         .forEach(words -> all.put(words[0], Grant.parse(words[words.length - 1])));
     return all;

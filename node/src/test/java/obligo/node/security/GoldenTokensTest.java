@@ -13,6 +13,8 @@ import obligo.formats.Sha256;
 import obligo.golden.Golden;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GoldenTokensTest {
   @TempDir Path folder;
@@ -20,29 +22,50 @@ class GoldenTokensTest {
   @Test
   void aStoredFileGrantsWhatItDid() throws IOException {
     Path file = folder.resolve("tokens");
-    List<String> roles = List.of("operator", "reader", "ledger:a");
+    List<String> roles = List.of("operator", "reader", "ledger:a", "ledger:b");
     Files.write(
         file,
         roles.stream()
             .map(role -> HexFormat.of().formatHex(Sha256.of("of " + role)) + " " + role)
             .toList());
-    assertThat(new Tokens(file).revoke(Grant.parse("ledger:b"))).isZero();
+    assertThat(new Tokens(file).revoke(Grant.parse("ledger:b"))).isOne();
 
     Golden.of(Format.TOKEN_FILE.id()).pin("tokens", Files.readAllBytes(file));
     var tokens = new Tokens(file);
-    roles.forEach(role -> assertThat(tokens.check("of " + role)).contains(Grant.parse(role)));
+    assertThat(tokens.revoked().all())
+        .containsExactly(HexFormat.of().formatHex(Sha256.of("of ledger:b")));
+    roles
+        .subList(0, 3)
+        .forEach(role -> assertThat(tokens.check("of " + role)).contains(Grant.parse(role)));
 
     Files.writeString(file, "format 99\n");
     assertThatThrownBy(() -> new Tokens(file)).hasMessageContaining("version 99");
   }
 
-  @Test
-  void aFileOfTheFirstVersionIsWhole() {
-    var tokens = new Tokens(Golden.DATA.resolve("token-file.1/tokens"));
+  @ParameterizedTest
+  @ValueSource(strings = {"token-file.1", "token-file.2"})
+  void aFileOfAnEarlierVersionIsWhole(String version) {
+    var tokens = new Tokens(Golden.DATA.resolve(version).resolve("tokens"));
     tokens.refresh();
 
     assertThat(tokens.check("of ledger:a")).contains(Grant.parse("ledger:a"));
     assertThat(tokens.mayBeGood("another")).isFalse();
+  }
+
+  @Test
+  void aTokenThatIsKeptOutlivesTheOthersOfItsRole() throws IOException {
+    var tokens = new Tokens(folder.resolve("tokens"));
+    Grant role = Grant.parse("ledger:a");
+    String old = tokens.issue(role);
+    String fresh = tokens.issue(role);
+
+    assertThatThrownBy(() -> tokens.revoke(role, List.of("mistyped")))
+        .hasMessageContaining("none was revoked");
+    assertThat(tokens.revoke(role, List.of(fresh))).isOne();
+
+    var read = new Tokens(tokens.file());
+    assertThat(read.check(old)).isEmpty();
+    assertThat(read.check(fresh)).contains(role);
   }
 
   @Test
