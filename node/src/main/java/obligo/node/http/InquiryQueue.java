@@ -9,14 +9,26 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
-/** However many inquiries come, they get one thread, which exists only while there are any. */
+/**
+ * However many inquiries come, they get one thread, which exists only while there are any. While
+ * the process is short of processor time, a long inquiry leaves most of that thread's core to the
+ * monitors, and so gets less far in its time.
+ */
 final class InquiryQueue {
   private static final Duration TIME_FOR_AN_INQUIRY = Duration.ofSeconds(2);
   private static final int MOST_WAITING = 256;
 
+  /** An inquiry that needs less never rests. */
+  private static final Duration WORK_BEFORE_A_REST = Duration.ofMillis(50);
+
+  private static final Duration REST = Duration.ofMillis(200);
+
   private final LongSupplier nanoClock;
+  private final BooleanSupplier hasCoresToSpare;
+  private final LongConsumer restNanos;
   private final ThreadPoolExecutor reader =
       new ThreadPoolExecutor(
           0,
@@ -26,7 +38,9 @@ final class InquiryQueue {
           new ArrayBlockingQueue<>(MOST_WAITING),
           Thread.ofPlatform().name("inquiries").daemon().factory());
 
-  InquiryQueue(LongSupplier nanoClock) {
+  InquiryQueue(LongSupplier nanoClock, BooleanSupplier hasCoresToSpare, LongConsumer restNanos) {
+    this.hasCoresToSpare = hasCoresToSpare;
+    this.restNanos = restNanos;
     this.nanoClock = nanoClock;
   }
 
@@ -34,7 +48,7 @@ final class InquiryQueue {
   <T> T read(Function<BooleanSupplier, T> task) {
     long deadline = nanoClock.getAsLong() + TIME_FOR_AN_INQUIRY.toNanos();
     try {
-      return reader.submit(() -> task.apply(() -> nanoClock.getAsLong() - deadline < 0)).get();
+      return reader.submit(() -> task.apply(new Pace(deadline)::mayGoOn)).get();
     } catch (RejectedExecutionException full) {
       throw tooMany();
     } catch (InterruptedException e) {
@@ -56,6 +70,29 @@ final class InquiryQueue {
   static void refuseIfLate(BooleanSupplier mayGoOn) {
     if (!mayGoOn.getAsBoolean()) {
       throw tooMany();
+    }
+  }
+
+  /** Of one inquiry, from its first question on. */
+  private final class Pace {
+    private final long deadline;
+    private boolean hasBegun;
+    private long workingSince;
+
+    Pace(long deadline) {
+      this.deadline = deadline;
+    }
+
+    boolean mayGoOn() {
+      long now = nanoClock.getAsLong();
+      if (!hasBegun || hasCoresToSpare.getAsBoolean()) {
+        hasBegun = true;
+        workingSince = now;
+      } else if (now - workingSince >= WORK_BEFORE_A_REST.toNanos()) {
+        restNanos.accept(Math.clamp(deadline - now, 0, REST.toNanos()));
+        workingSince = nanoClock.getAsLong();
+      }
+      return now - deadline < 0;
     }
   }
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -60,12 +61,13 @@ final class Records {
   private final Cluster cluster;
   private final Leaders leaders;
   private final Schemas schemas;
-  private final InquiryQueue queue = new InquiryQueue(System::nanoTime);
+  private final InquiryQueue queue;
 
   Records(Host host, Leaders leaders, Schemas schemas) {
     this.schemas = schemas;
     this.leaders = leaders;
     this.host = host;
+    queue = new InquiryQueue(System::nanoTime, host::hasCoresToSpare, LockSupport::parkNanos);
     this.cluster = host.cluster();
   }
 
