@@ -36,6 +36,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Attacking the writers](attacking-the-writers.md)
 - [Signs of loss](signs-of-loss.md)
 - [Who is locked out?](who-is-locked-out.md)
+- [Spreading the revocations of tokens](spreading-revocations.md)
 - [A hole across a hold](a-hole-across-a-hold.md)
 - [Unsafe defaults](unsafe-defaults.md)
 - [Attacking late matches, dropped posts and topics](attacking-late-matches-and-signs-of-loss.md)

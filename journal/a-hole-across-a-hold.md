@@ -33,7 +33,7 @@ In the other run it sends the same post again at the same moments, but drops a p
 | send every notice on the copy port | Not built. A post that is passed on takes the HTTP port, and its notice should get through wherever it would |
 | vouch on the copy port once a seat denies the token | Kept. A token that the process could not check is still never vouched for |
 
-A process whose file of tokens is stale vouches for a revoked token too, so its holder can make a gap until that file is copied.
+A process whose file of tokens is stale vouched for a revoked token too, so its holder could make a gap. That is [mended](bugs/k65-a-stale-file-kept-a-revoked-token.md).
 
 ## Checked by a model that did not write it
 

@@ -39,10 +39,11 @@ A hub needs a grant for each epoch, and [longer grants were tried](u10-grants-th
 | --- | --- | --- |
 | One evaluation cannot be interrupted, and deeply nested operators at a large group [took 100 s](../outside-review.md) | **none** | twelve nested windows over 20 nodes took about 0.1 s. But `--mode faulty --seed 363764123175` takes 76 s of processor time on the default core, with no wrong verdict, and once ran out of time in a nested operator on full cores |
 | After a pause, one second has [2.3 times the usual bytes](../bytes-at-full-size.md) | `DelayAndTrafficTest.aNodeThatReturns…` | 2.2 times on the new core, and 3.0 on the default |
-| A reader's `find` takes a core at every node for up to 4 s | **none**: the simulator has no readers, and no threads that share a core | |
 | On the new core, triggers that differ only in general conditions [cost rules times events](../planner-triggers-and-keys.md) | **none** | |
 
 ## Mended
+
+A reader's `find` [rests while cores are short](k71-a-find-took-a-core.md).
 
 Epochs that wait for an absent node [keep to their room](small-epochs-overfilled-their-room.md), and so does [much of a hub's memory](a-hubs-memory-had-no-bound.md).
 
