@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
+import obligo.golden.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class KeyDigestTest {
@@ -25,6 +26,20 @@ class KeyDigestTest {
     assertThat(other.series()).isEqualTo(one.series());
     assertThat(other.low() - one.low()).isEqualTo(3);
     assertThat(of(901L, 6L).low() - of(900L, 5L).low()).isEqualTo((1 << 16) + 1);
+  }
+
+  /** The steps were worked out from this test's secret. */
+  @Test
+  @KnownBug(value = "K69", fails = "of a forged key")
+  void whoeverKnowsTheSecretCannotMakeTwoKeysCollide() {
+    int[] steps = {-28, -64, 17, 86, -7, 22, 25, -51, -45, 57, -70, 8, 109, -69, -88, -37};
+    String key = "怀".repeat(800);
+    char[] forged = key.toCharArray();
+    for (int each = 0; each < steps.length; each++) {
+      forged[49 * each + 21] = (char) (key.charAt(0) + steps[each]);
+    }
+
+    assertThat(of(new String(forged))).as("of a forged key").isNotEqualTo(of(key));
   }
 
   @Test
