@@ -7,6 +7,6 @@ Found when `SinkHistoryTest.aCursorOutlastsTheMessagesOfItsTopicButNotItsDeletio
 **Cause.** Kafka answers a commit before it has written the markers that end it. In both cases the surviving partition still had the transaction open, while the coordinator had none. So no reader of committed messages can pass it.
 We did not find why the broker left the marker out, nor whether that takes the lost topics.
 
-**What would mend it.** The sink could name the open transaction in its error. It must not abort it unasked, since Kafka had confirmed the commit.
+**What would mend it.** Nothing that the sink may do: it must not abort the transaction unasked, since Kafka had confirmed the commit. Its error now names the partition, the offset and this cause, which `OffsetRangeTest` checks.
 
 **Test.** None shows it. That test is about lost topics, and met this race by chance. It now kills the broker only once the commit is complete, and asserts what it did before.

@@ -54,8 +54,10 @@ record OffsetRange(TopicPartition partition, long from, long end) {
         }
       }
       if (System.nanoTime() - movedNanos > LONGEST_SILENCE.toNanos() && messages.isEmpty()) {
-        String topic = ranges.iterator().next().partition.topic();
-        throw new TimeoutException(topic + " cannot be read to its end");
+        TopicPartition stuck = open.keySet().iterator().next();
+        throw new TimeoutException(
+            "%s cannot be read to its end: partition %d stops at offset %d. If its brokers answer, a transaction may hang there, which kafka-transactions.sh describe-producers shows"
+                .formatted(stuck.topic(), stuck.partition(), consumer.position(stuck)));
       }
     }
   }
