@@ -75,3 +75,10 @@ The first version took every short rule of the last 600 epochs. It gave the same
 The other 180,000 were filled afterwards. Each was `met` once, and none of the first tenth got a verdict again.
 
 **A wrong guess.** The first run of the new test kept nothing. Its deadlines were 300 epochs, and a rule lasts only from 600.
+
+## An attempt at K31, which failed
+
+`Judge.decideAsOfTheLoss` was made to judge an abandoned row like any other in doubt, by taking out its first retraction. The marked test then passed: all 200 instances were `undecided`. But `theEndOfARuleGivesNoSecondVerdict` had 20 second verdicts, of a rule that was abandoned before the loss.
+
+So the two cases must be told apart, and a version's start does not do that, since an abandonment acts at once however late its version starts. `ControlState` knows the newest version as it applies the loss, so no new command is needed. That number would have to go into `AcceptedLoss` and `LostVerdicts`, which changes the control log's snapshot, the lease and the shelf.
+It was not built, for a second reason too. A row would then wait for its nodes' answers though its rule is abandoned, and to abandon is how an operator gets rid of rows that wait for a silent node.
