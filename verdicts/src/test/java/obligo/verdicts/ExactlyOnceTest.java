@@ -155,7 +155,7 @@ class ExactlyOnceTest {
                   });
             }
 
-            /** Under every other hub records wait, and requests for leases overtake them. */
+            // Under every other hub records wait, and requests for leases overtake them.
             @Override
             public long bytesASecond() {
               return (seed + hubs) % 2 == 0 ? 300 : Long.MAX_VALUE;
