@@ -139,6 +139,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [A starved leader](a-starved-leader.md)
 - [A lead moves when that helps](a-lead-moves-when-that-helps.md)
 - [A lease overtakes a backlog](a-lease-overtakes-a-backlog.md)
+- [What a successor replays](what-a-successor-replays.md)
 - [Pipelining a ledger's backlog](pipelining-a-backlog.md)
 - [Cursors that name their history](cursors-that-name-their-history.md)
 - [Format versions, and records that cannot be read](format-versions.md)

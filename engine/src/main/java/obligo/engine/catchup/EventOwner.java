@@ -205,7 +205,8 @@ public final class EventOwner {
       isLeft |= hasMore;
     }
     if (mayOpenOld) {
-      isLeft |= repeat(budget / 2, () -> recoverSome(budget / 2));
+      // As much as new epochs have, since any of these instances may be decidable already.
+      isLeft |= repeat(budget / 2 * slabs, () -> recoverSome(budget / 2));
       paths.openChosen();
       isLeft |= !isPresentLeft && repeat(budget / 2, this::resumeParked);
       isLeft |= repeat(budget / 2, () -> releaseHeld(budget / 2));
