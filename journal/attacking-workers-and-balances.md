@@ -15,7 +15,7 @@ The settler's workers had run for 0.6 s of processor time when it was killed, an
 
 The earlier overloaded run, with 18.9 million counted as wrong, was not repeated at its size. The driver does count every verdict that has not come as wrong, so its author's reading is likely, but is not shown.
 
-**A wrong figure.** The overloaded run reported 47.1 "cores steady" on four cores. So that figure cannot be trusted when a run is far behind. We did not look for the cause.
+**A wrong figure.** The overloaded run reported 47.1 "cores steady" on four cores. So that figure cannot be trusted when a run is far behind. A likely cause has [since been fixed](bugs/messages-that-named-no-cause.md).
 
 ## Balances and kept forecasts
 

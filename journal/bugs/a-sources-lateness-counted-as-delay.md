@@ -11,3 +11,5 @@ Found by a model that tested the clients.
 **Test.** `LookTest.aSourcesLatenessIsNoDelay`, and the case of that name in `ops/prometheus-rules.test.yml`.
 
 **Cost.** The figure misses a delay of rules that do not read the slowest source, if it is shorter than that source's extra lateness.
+
+**Still open (K60).** `LookTest.aLateRuleThatDoesNotReadThatSourceIsADelay` shows that cost. A hub reports one figure for all its rules, so no reader of it can tell the two cases apart. It would have to report one for each set of sources that rules read, to the console and to Prometheus. That was not built.

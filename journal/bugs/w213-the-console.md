@@ -30,3 +30,5 @@ So a cluster that nobody watches does no more work than before. A request reads 
 **Tests.** `LiveConsoleTest`, `ConsoleListsTest` and `ConsoleTest`, in Chromium, `LogSearchTest` and `SkippedVerdictsTest`.
 
 **What is left.** A verdict does not name the nodes that it asked, so a node's page cannot list the instances that failed for want of its events. Where no deadline says when a verdict came, its place in the list can be 10 s early, and earlier once its partition's replicas have restarted. The overview's feed orders what came before it was opened by the events' epochs.
+
+`LogGrowthTest.aVerdictIsDatedToWithinTwoSeconds` shows the 10 s, as K61. Steps of a second would cover under three hours in the same memory, and "Last day" would then miss backlogs. Times in the log itself would mend all of it, and were not built.

@@ -25,6 +25,8 @@ The log has no times, so `LogGrowth` notes when a replica sees it grow. That is 
 
 An absence is 3 s between two looks, or no known leader. It ends when the replica leads, or has followed for as long again.
 
+**On real processes,** once each, before and after. With a log's leader paused for 30 s, a verdict ranked up to 229 epochs after its event, and then up to 6. Chromium's banner changed 32.5 s after the writer stopped, and then 8.1 s. W322 was not repeated on trimmed journals, so the cause of its wrong node is a guess.
+
 **Tests.** `LogGrowthTest`, which has no real pause. In Chromium: `LiveConsoleTest.aSlowAnswerDoesNotLeaveAnAllClearStanding`, `findAndSignInComplainOfAPausedProcess` and `aListIsLetGo…`, `ConsoleTest.aStorySaysNothingCame…` and `theBannerSaysAllIsWell…`, which use made-up answers, and `ConsoleListsTest.rulesFitsAPhone` and `findCanGoOn…`.
 
 **Cost.** A page that is filtered to a rule with no failures repeats a costly search every 3 s. Exact writers that post less often than every 5 s turn the banner amber. A backlog that was logged during an absence counts as logged at its start.

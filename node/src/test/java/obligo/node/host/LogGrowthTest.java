@@ -3,6 +3,7 @@ package obligo.node.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.OptionalInt;
+import obligo.golden.KnownBug;
 import obligo.storage.ReplicaStatus;
 import obligo.storage.ReplicaStatus.Phase;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,14 @@ class LogGrowthTest {
     keepUp(FOLLOWING, 130, 160);
 
     assertThat(growth.notLoggedBeforeMs(155)).contains(150_000L);
+  }
+
+  @Test
+  @KnownBug(value = "K61", fails = "110000L")
+  void aVerdictIsDatedToWithinTwoSeconds() {
+    keepUp(LEADING, 100, 120);
+
+    assertThat(growth.notLoggedBeforeMs(118).orElseThrow()).isGreaterThanOrEqualTo(116_000);
   }
 
   private void catchUpAndLead() {

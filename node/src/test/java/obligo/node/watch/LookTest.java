@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import obligo.formats.Cursor;
 import obligo.formats.LogPosition;
+import obligo.golden.KnownBug;
 import obligo.node.link.Traffic;
 import obligo.node.report.Activity;
 import obligo.node.report.Activity.Percentiles;
@@ -15,6 +16,7 @@ import obligo.node.report.ProcessReport;
 import obligo.sources.RecordCounts;
 import obligo.sources.SourceStatus;
 import obligo.storage.KnownFields;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class LookTest {
@@ -49,6 +51,19 @@ class LookTest {
 
   @Test
   void aSourcesLatenessIsNoDelay() {
+    assertThat(delayBesideAPatientSource(new Percentiles(9200, 9300)))
+        .isEqualTo(new Percentiles(200, 300));
+  }
+
+  @Test
+  @KnownBug(value = "K60", fails = "p99=0")
+  void aLateRuleThatDoesNotReadThatSourceIsADelay() {
+    assertThat(delayBesideAPatientSource(new Percentiles(5000, 5000)))
+        .isEqualTo(new Percentiles(4000, 4000));
+  }
+
+  /** Two ledgers end an epoch at 1000, and a source at 9000. */
+  private static @Nullable Percentiles delayBesideAPatientSource(Percentiles logged) {
     var source =
         new SourceStatus(
             "",
@@ -99,9 +114,9 @@ class LookTest {
                 node("a", 1, 0, 1000),
                 node("b", 2, 0, 1000),
                 node("patient", 3, 0, 9000, seat),
-                log(0, new Percentiles(9200, 9300))));
+                log(0, logged)));
 
-    assertThat(look.since(new Look(0, List.of())).delayMs()).isEqualTo(new Percentiles(200, 300));
+    return look.since(new Look(0, List.of())).delayMs();
   }
 
   @Test
