@@ -89,6 +89,10 @@ class LiveConsoleTest {
 
   @Test
   void aChosenTimeThatWasClearShowsTheNextBreakSoon() {
+    seesAnAllClearAndThenTheNextBreak();
+  }
+
+  private void seesAnAllClearAndThenTheNextBreak() {
     browser.go("#/broken/since=" + Instant.ofEpochMilli(100 * epoch));
     browser.sees(".banner", "No verdict is broken or undecidedread at ");
 
@@ -107,7 +111,7 @@ class LiveConsoleTest {
         performance.now = () => now() + 60000 * leaps++;
         """);
     try {
-      aChosenTimeThatWasClearShowsTheNextBreakSoon();
+      seesAnAllClearAndThenTheNextBreak();
     } finally {
       browser.run("delete performance.now");
     }
