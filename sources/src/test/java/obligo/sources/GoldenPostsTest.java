@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.LongStream;
+import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.golden.Golden;
 import org.junit.jupiter.api.Test;
@@ -157,6 +159,18 @@ class GoldenPostsTest {
     }
     node.runUntil(45_000);
     GOLDEN.pin("source-post-with-a-silent-writer", node.lastEntry());
+  }
+
+  @Test
+  void soIsThatOfOneWhichHasStoodStill() {
+    TestNode node = DoubtsTest.steady("'lateness': '2s', 'writers': ['a']");
+    node.failOverFor(20_000);
+    node.post("a", record("tick", 0, 31_000));
+
+    GOLDEN.pin("source-post-after-a-wait", node.lastEntry());
+    var wait = new ByteWriter();
+    LongStream.of(Shop.NOON_MS + 30_000, 19_000).forEach(wait::writeVarint);
+    assertThat(node.lastEntry()).containsSequence(wait.toByteArray());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package obligo.verdicts;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import obligo.control.AcceptedLoss;
 import obligo.control.ControlAnswer;
 import obligo.formats.ByteReader;
@@ -15,8 +17,10 @@ import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.golden.Golden;
 import obligo.language.Rulebook;
+import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.verdicts.pending.Decisions;
+import obligo.verdicts.pending.EpochInstances;
 import obligo.verdicts.shelf.InstanceList;
 import obligo.verdicts.shelf.LostVerdicts;
 import obligo.verdicts.shelf.ShelfKey;
@@ -97,6 +101,35 @@ class GoldenShelfTest {
     log.restartFromSnapshot();
     assertThat(log.verdicts).containsOnlyKeys(new Log.Instance(2, 0, 4, 7));
     assertThat(log.lease(0, 2, 2).shelved().openInstances()).isEqualTo(8);
+    assertThat(log.rejected).isEmpty();
+  }
+
+  /** The snapshot is taken while two slices of an epoch are shelved, and its third is to come. */
+  @Test
+  void anEpochThatIsShelvedInPartIsWrittenAndReadAsItWas() {
+    var log = new Log(rulebook);
+    var commands = new ByteWriter();
+    log.onCommand = commands::writeBytes;
+    var random = new Random(2);
+    List<Event> events = Stream.generate(() -> Samples.hold(random)).limit(30).toList();
+    for (int slice = 1; slice <= 2; slice++) {
+      VerdictProducer producer = log.lease(0, slice, slice);
+      EpochInstances open = requireNonNull(producer.pending().declare(0, events, 25));
+      producer.shelved().shelveBefore(0, open.size(), _ -> _ -> true);
+      log.serve(0, producer);
+      assertThat(producer.pending().openInstances()).isZero();
+      assertThat(producer.pending().firstUndeclared()).isZero();
+    }
+    Golden records = Golden.of(Format.VERDICT_RECORDS.id());
+    records.pin("commands-of-a-part", commands.toByteArray());
+    records.pin("snapshot-with-a-part", log.snapshot());
+
+    log.restartFromSnapshot();
+    VerdictProducer last = log.lease(0, 3, 3);
+    last.pending().declare(0, events);
+    VerdictProducer unsliced = new Log(rulebook).lease(0, 1, 1);
+    unsliced.pending().declare(0, events);
+    assertThat(last.openInstances()).isEqualTo(unsliced.openInstances());
     assertThat(log.rejected).isEmpty();
   }
 

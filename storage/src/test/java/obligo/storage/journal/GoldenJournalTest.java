@@ -219,11 +219,36 @@ class GoldenJournalTest {
         .containsExactly(true, false);
   }
 
+  @Test
+  void andThatOfATwin() throws IOException {
+    var marks = new Batch.Marks(List.of(Batch.Delay.NONE, Batch.Delay.OF_A_TWIN), 0, false);
+    var batch = new Batch(0, 0, List.of(EVENT, EVENT), Batch.End.SEAL, 40, false, false, marks);
+    commands = new ArrayList<>(commands);
+    commands.set(2, JournalCommand.seal(0, 0, new byte[0], List.of(batch), CODEC));
+    commands.set(3, JournalCommand.seal(7, 0, new byte[0], LATE, CODEC));
+    GOLDEN.pin("seal-with-a-twin", commands.get(2));
+    assertThat(replay(Snapshot.NONE).batchesOf(0)).containsExactly(batch);
+
+    Snapshot snapshot = replay(Snapshot.NONE).dueCut().orElseThrow().snapshot();
+    GOLDEN.pin("snapshot-with-a-twin", snapshot.state().toByteArray());
+    assertThat(replay(snapshot).delayed().savedAfter(-1))
+        .map(DelayedEvent::mayBeATwin)
+        .containsExactly(true);
+  }
+
   @ParameterizedTest
   @ValueSource(
-      strings = {"journal.8", "journal.9", "journal.10", "journal.11", "journal.12", "journal.13"})
+      strings = {
+        "journal.8",
+        "journal.9",
+        "journal.10",
+        "journal.11",
+        "journal.12",
+        "journal.13",
+        "journal.14"
+      })
   void inTheListsOfAnEarlierVersionEveryLateEventMayBeARepeat(String id) throws IOException {
-    boolean isEarlier = !List.of("journal.11", "journal.12", "journal.13").contains(id);
+    boolean isEarlier = List.of("journal.8", "journal.9", "journal.10").contains(id);
     Snapshot ours = replay(Snapshot.NONE).dueCut().orElseThrow().snapshot();
     byte[] state = Files.readAllBytes(Golden.DATA.resolve(id + "/snapshot-with-late-events"));
     assertThat(replay(new Snapshot(ours.last(), Catalog.EMPTY, state)).delayed().savedAfter(-1))

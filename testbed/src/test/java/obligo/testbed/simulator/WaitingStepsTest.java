@@ -9,10 +9,15 @@ import static obligo.testbed.simulator.StoringCluster.LEG;
 import static obligo.testbed.simulator.StoringCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HexFormat;
 import java.util.List;
 import obligo.backtest.Budget;
+import obligo.formats.Format;
+import obligo.golden.Golden;
 import obligo.model.Event;
 import obligo.model.Verdict;
+import obligo.state.Keys;
+import obligo.state.StateStore;
 import obligo.state.Table;
 import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
@@ -42,6 +47,28 @@ class WaitingStepsTest {
     run.idle(1_200);
 
     assertThat(run.verdicts).containsExactly(Verdict.BROKEN);
+  }
+
+  @Test
+  void itsHorizonAndAMatchThatWaitsAreWrittenAsTheyWere() {
+    var run =
+        inASmallHeap("every[0,300] c: capture at b then eventually[0,3] leg(id == c.ref) at c");
+    run.stop(C);
+    run.seal(B, events(CAPTURE, 0, 2_000));
+    run.idle(20);
+    run.seal(B, events(CAPTURE, 2_000, 2_001));
+    run.idle(50);
+
+    StateStore store = run.cluster.stores().of(A).copy().open(_ -> {});
+    HexFormat hex = HexFormat.of();
+    // Those are the letters of horizons, waiting matches and the summary of rows.
+    List<String> rows =
+        store.scan(Table.PROGRESS, Keys.first(), Keys.end(), 100).stream()
+            .filter(row -> "mMz".indexOf(row.key()[0]) >= 0)
+            .map(row -> hex.formatHex(row.key()) + " " + hex.formatHex(row.value()) + "\n")
+            .toList();
+    assertThat(rows).hasSize(3);
+    Golden.of(Format.STATE_STORE.id()).pin("waiting-rows", String.join("", rows));
   }
 
   private static StoringCluster inASmallHeap(String formula) {

@@ -78,13 +78,17 @@ public final class Copier {
   }
 
   public void write() {
+    save(context.tables(), position());
+  }
+
+  static void save(Tables tables, InstanceId position) {
     Progress.COPIED.put(
-        context.tables(),
+        tables,
         0,
         out -> {
-          out.writeVarint(next);
-          if (nextEntry > 0) {
-            out.writeVarint(nextEntry);
+          out.writeVarint(position.epoch());
+          if (position.entry() > 0) {
+            out.writeVarint(position.entry());
           }
         });
   }

@@ -12,7 +12,7 @@ import obligo.state.Tables;
 
 /** The kinds of row in {@link Table#PROGRESS}. A key is the kind's letter and a number. */
 public enum Progress {
-  /** The first epoch whose instances have not been copied to the store. */
+  /** The first epoch that is not wholly in the store, and from version 10 its first such entry. */
   COPIED('c'),
 
   /** How far the {@code Review} of all instances has come. */
