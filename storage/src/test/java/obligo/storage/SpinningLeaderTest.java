@@ -44,7 +44,7 @@ class SpinningLeaderTest {
 
     assertThat(cluster.leader()).isNotZero();
     // It used to have a minute.
-    assertThat(Duration.ofNanos(System.nanoTime() - beganNanos)).isLessThan(Duration.ofSeconds(30));
+    assertThat(Duration.ofNanos(System.nanoTime() - beganNanos)).isLessThan(Duration.ofSeconds(10));
   }
 
   @Test

@@ -14,6 +14,7 @@ import obligo.storage.Journals;
 import obligo.storage.Settings;
 import obligo.storage.disk.Pieces;
 import obligo.storage.disk.Snapshot;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,6 +33,12 @@ class DecodedEventsTest {
   @ValueSource(longs = {20 << 20, 50 << 20})
   void theEventsKeptForAMonitorThatIsBehindTakeAPartOfTheBuffers(long buffers) throws IOException {
     assertThat(keptBytes(buffers)).isBetween(buffers / 20, buffers / 4);
+  }
+
+  /** The heap's account sets 20 MiB aside for a replica, however small its share is. */
+  @Test
+  void aTinyShareTakesNoMoreThanThat() throws IOException {
+    assertThat(keptBytes(4 << 20)).isLessThanOrEqualTo((20 << 20) / 4);
   }
 
   private long keptBytes(long buffers) throws IOException {

@@ -24,6 +24,15 @@ class StallTest {
     assertThat(spinningAt(70_000)).isGreaterThan(Duration.ofSeconds(3).toNanos());
   }
 
+  /** Its work is then not reported. A leader has three seconds of patience. */
+  @Test
+  void onceAFollowerHasAppliedItThatIsWithinTheFiveSecondsOfAFailover() {
+    assertThat(spinningAt(1_000)).isZero();
+
+    assertThat(stall.review(true, 0, OptionalLong::empty, Duration.ofSeconds(5).toNanos()))
+        .isGreaterThan(Duration.ofSeconds(3).toNanos());
+  }
+
   @Test
   void anEntryThatWaitsForAHungDiskIsOne() {
     assertThat(afterTenLooks(time -> OptionalLong.of(Math.min(time, 200)))).isEqualTo(800);
