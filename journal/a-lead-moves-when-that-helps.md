@@ -33,11 +33,11 @@ The probe remains for `status`, for the length of timeouts, and to keep the lead
 
 | six processes, 400 events a second, one run each | worst delay before | now |
 | --- | --- | --- |
-| the partition's leader has syncs of 2.5 s | it kept the lead for 15 s | 1.4 s |
+| the partition's leader has syncs of 2.5 s | it kept the lead for 15 s | 1.9 s |
 | all have syncs of 2.5 s for 20 s | 17.5 s | 15 s |
 | all have syncs of 0.5 s for 20 s | 3.5 s | 3.0 s |
 
-Neither build changed a leader in the last two rows. A verdict waits for about six syncs in a row, and no choice of leader helps that.
+The last two rows were run before the waits had to add up, and neither build changed a leader in them. A verdict waits for about six syncs in a row, and no choice of leader helps that.
 
 ## A starved leader
 
@@ -63,3 +63,46 @@ A follower that is starved or cold leaves an election to the other for 400 ms, i
 - A process that was relieved for want of cores gets the lead back only 16 minutes after its rest, or when the stand-in is behind too. Its machine's room says nothing, since the lead's going made it.
 
 **This puts off the cost of going back, and spreads it, but does not remove it.** A new monitor on a cold process still costs the verdicts that need it a second or more, and the busiest node's far more.
+
+## What came of it
+
+### A starved hub, on one machine
+
+Six nodes ran Meridian at 9,000 events a second. For 30 s the hub's process shared one core with busy loops, and later all three of its partition's did. **Each run's 3,275,518 verdicts all came, and were right.**
+
+| busy loops | the hub alone: worst delay | all three |
+| --- | --- | --- |
+| 40 | 2.2 s, and it kept the lead | 8.2 s |
+| 200 | 9.7 s. It was replaced after 9 s of silence | 31 s. All had come 2 s after the loops ended |
+
+Neither run reached the handover of a starved leader.
+
+### The fault check
+
+These runs [had failed](the-last-check-before-0-3-0.md#the-fault-check). Each was run once more, with its own seed, on four cores of a busy machine.
+
+| run | seed | outcome | the longest wait at its cold start |
+| --- | --- | --- | --- |
+| `roll` | 505154 | held. So did `c0e0b436`, so that shows no fix | 2.7 s |
+| `roll` | 697560 | held | 1.4 s |
+| `starve` | 869083 | held, with no change of leader | 3.3 s |
+| `starve` | 497039 | **failed** at its cold start, for 19 verdicts. No leader changed | 5.3 s |
+| `disk` | 255180 | held | 2.2 s |
+| `amend-mapped` | 409522 | held | 5.1 s, from when its proof was sent |
+
+The other seven were not run. **Nothing here made a cold start cheaper**, so those that held owe it to the machine's load.
+
+With the load of `starve`, fourteen processes need half of four cores once warm, and all four in their first nine seconds. Compilers then take 0.9 cores, monitors 1.0, replication 1.4, clients 0.5, and collectors almost none. So no one thread wastes it: each process interprets and compiles the same code.
+[A rehearsal](a-start-without-waste.md#options) would move half of that before `/healthz` at ten times the price, and `obligo node` still has none.
+
+### At full size
+
+One run of `2638371d`, on slower machines whose hosts took 32 cores, so that the worst delay was 2 to 10 s with no fault. Every verdict was right.
+
+- The slow disk's twelve leads moved after 1.2 to 2.1 s, and no other lead moved for a disk. Verdicts were then 6 s late, and up to 12 s in the next seconds, in which other leads moved. One partition's were 30 s late, since [its starved hub's handover failed](bugs/a-starved-leader-broke-off-its-own-handover.md).
+- A pause cost 6 s. A site's return was no better.
+- Starved leaders handed over more than thirty times, more than half of them after the site's return. Whether each of those helped is not known.
+
+So none of the targets for one fault is met: 3 s for a loss or a slow disk, 1 s for a return, and 10 s after a site's.
+
+**Not tried:** a new hub could have its nodes ask for their leases at once, where they now ask every 700 ms.

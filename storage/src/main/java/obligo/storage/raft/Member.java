@@ -62,6 +62,7 @@ public final class Member implements AutoCloseable {
   private volatile boolean closed;
   private volatile long heardNanos = System.nanoTime();
   private final AtomicInteger appendsInHand = new AtomicInteger();
+  private volatile long handingOverUntilNanos = System.nanoTime();
   private volatile boolean lacksAFile;
   private volatile @Nullable LeaderTerm leaderTerm;
   private boolean begun;
@@ -319,26 +320,36 @@ public final class Member implements AutoCloseable {
     return division.getInfo().isLeader() && !division.getInfo().isLeaderReady();
   }
 
-  /** Whether Ratis still leads in a term whose term has ended. Only a new term mends that. */
+  /**
+   * Whether Ratis still leads in a term whose term has ended. Only a new term mends that. In a
+   * handover it must go on, to bring the heir its last entries.
+   */
   synchronized boolean leadsInVain() {
     return leaderTerm == null
+        && System.nanoTime() - handingOverUntilNanos >= 0
         && division.getInfo().isLeader()
         && (lacksAFile || term() == lastTermLed);
   }
 
-  /** Gives up the lead, to that seat or to whoever wins the election. */
+  /**
+   * Gives up the lead, to that seat or to whoever wins the election. A seat gets as long to catch
+   * up as a slow follower has to answer.
+   */
   void handOver(OptionalInt seat) throws IOException {
     RaftPeerId heir = seat.isPresent() ? Peers.id(seat.getAsInt()) : null;
-    timeout.allowForSlowFollowers(Duration.ZERO);
+    if (heir == null) {
+      timeout.allowForSlowFollowers(Duration.ZERO);
+    }
+    long patienceMs = division.properties().maxRpcTimeoutMs();
+    handingOverUntilNanos = System.nanoTime() + Duration.ofMillis(patienceMs).toNanos();
     seat.ifPresent(to -> leaderTerm().ifPresent(held -> held.noteHandingTo(to)));
-    server.transferLeadership(
-        new TransferLeadershipRequest(
-            ClientId.emptyClientId(),
-            server.getId(),
-            peers.groupId(),
-            0,
-            heir,
-            division.properties().maxRpcTimeoutMs()));
+    try {
+      server.transferLeadership(
+          new TransferLeadershipRequest(
+              ClientId.emptyClientId(), server.getId(), peers.groupId(), 0, heir, patienceMs));
+    } finally {
+      handingOverUntilNanos = System.nanoTime();
+    }
   }
 
   void sendsWith(int seat, Sender sender) {
