@@ -36,3 +36,8 @@ So more verdicts are late, by less. `BusySuccessorTest` shows the order. It has 
 - **To recover the newest epochs first.** Fewer verdicts would be late, but the worst as late. The store, the routers' passes and the journal's release all go in the order of epochs.
 - **To serve a backlog strictly oldest first.** In the fourth row some verdicts of every second came only near the end, so the worst took 45 s where 31 might do. We did not find which queue does that. The backlog would end no sooner.
 - **To give parked instances a share while the present is behind.** They get none, which may be why the busy owner's came only after the load had ended. But verdicts that the fault did not touch would pay for it.
+
+## Built and not kept
+
+In a later run's backlog, `Census` and other periodic walks over slabs were about a tenth of one ordinary owner's samples. We guessed that they were scanning closed instances, and [skipped those by the word](skipping-closed-instances.patch).
+No simulation changed. But in a profile of a simulated pause of 20 s, `Census` had 2.0% of the monitors' samples before and 2.2% after. So its cost there is in the instances that it samples.
