@@ -92,9 +92,19 @@ final class ControlSession {
 
   /** Takes what the partition's state machine has committed. */
   void stand(PartitionStanding committed) {
+    if (proposed != null && standing != null && hasTakenTheCutOf(proposed, standing, committed)) {
+      proposed = null;
+    }
     commandsAtFirst = standing == null ? committed.commands() : commandsAtFirst;
     standing = committed;
     reach(committed.furthest());
+  }
+
+  /** It has then passed over the rest of those terms, which may show that it was lost again. */
+  private static boolean hasTakenTheCutOf(
+      ControlAnswer.Terms given, PartitionStanding before, PartitionStanding now) {
+    return given.lossNewTo(before.commands()).isPresent()
+        && given.lossNewTo(now.commands()).isEmpty();
   }
 
   /**

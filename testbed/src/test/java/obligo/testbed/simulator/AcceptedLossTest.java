@@ -73,6 +73,25 @@ class AcceptedLossTest {
   }
 
   @Test
+  void soItDoesIfNoOwnerRemembersItsLease() {
+    cluster.trade(20);
+    Copy copy = cluster.copy(1);
+    cluster.trade(100);
+    loseAndAccept(copy);
+    cluster.trade(100);
+
+    cluster.restore(copy);
+    cluster.restartAll();
+    restartHaltedHubs(copy);
+    cluster.rest();
+    cluster.virtual.control().acceptLoss(cluster.epoch());
+    restartHaltedHubs(copy);
+    cluster.trade(700);
+
+    assertGoesOnFrom(cluster.epoch() - 100, 1, MET);
+  }
+
+  @Test
   void aControlLogThatIsLostWithAllPartitionsGoesOnFromThePresentUnderTheRulesOfItsCopy() {
     cluster.trade(20);
     byte[] control = cluster.virtual.control().copy();
