@@ -256,6 +256,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Reviewing the checks](reviewing-the-checks.md)
 - [Where the new core's time goes at full size](the-new-cores-time-at-full-size.md)
 - [A leaner monitor](a-leaner-monitor.md)
+- [Attacking floors, full disks and accepted losses](attacking-floors-and-accepted-losses.md)
 - [Attacking workers and balances](attacking-workers-and-balances.md)
 - [Attacking first triggers, posts' keys and starved leaders](attacking-first-triggers-and-starved-leaders.md)
 
