@@ -12,4 +12,6 @@ The manual also said to give writers their new token before revoking the old, bu
 
 **Test.** `StaleTokensTest`, in which one process alone reads the revocation, also with the control log away. `GoldenTokensTest.aTokenThatIsKeptOutlivesTheOthersOfItsRole`.
 
+**On real processes.** Seven ran on three machines, and only one machine got the new file. All answered 401 within about 2 s, and a stale machine still did after it was restarted alone. Before the fix, the five on the other machines answered 200 for as long as they were asked.
+
 **Cost.** Version 3 of `token-file`, and a new call on the copy port. A revocation can no longer be undone by putting the old file back.
