@@ -97,10 +97,14 @@ class LedgerTest {
   void oneFailureDoesNotEndThePipeliningOfALongBacklog() {
     var queued = new CountDownLatch(1);
     var pipelined = new AtomicInteger();
+    var firstPipeline = new CountDownLatch(3);
     leader.behave(
         exchange -> {
           if (exchange.getRequestHeaders().containsKey(BatchRequest.PIPELINED)) {
             if (pipelined.incrementAndGet() <= 3) {
+              // An earlier refusal would cancel the rest, and a second pipeline would fail too.
+              firstPipeline.countDown();
+              StubProcess.await(firstPipeline);
               exchange.sendResponseHeaders(503, -1);
               exchange.close();
               return;
