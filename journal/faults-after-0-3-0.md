@@ -7,3 +7,6 @@ At 0.3.0, a lost or paused machine cost Meridian 3 to 11 s, its return 8 s, and 
 
 The [only run with 4,000 nodes](four-thousand-nodes.md#on-real-machines) ended with 20 million verdicts owed, behind a starved hub. One machine cannot hold 4,120 processes.
 **Does that run now give every verdict, with the same four machines killed?** It takes the same 184 machines of eight cores, and 23 for the drivers, for about ten minutes.
+
+Two runs on machines of five cores could not be compared, since their hosts differed so much that healthy verdicts of the second were up to 13 s late.
+**What did the fixes gain?** The builds before and after them run on the same 40 machines, of eight cores, so that a fault stands out.
