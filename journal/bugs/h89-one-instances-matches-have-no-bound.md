@@ -27,6 +27,14 @@ It was first answered in one piece, with a match for each epoch. A settler now a
 
 **Cost.** Such an instance with over 8 matches counts as folded, where that took 16, so a late event at the edge of its window makes it `undecided`.
 
+## Steps that never end (endless-steps)
+
+Still open. A model found it on real processes with heaps of 256 MiB. The rule was `every[0,900] c: pay(...) then always not back(id == c.id)`, with 50,000 payments and no fault. A `back` of the last one gave no verdict in 900 further epochs. The build from before the horizon gave `broken`, as this one does with 4,000 payments.
+
+No such step ever ends, so the instance never passes its horizon. By reading, the journals are kept from there on too. A larger room would only move the limit. A cure must judge some steps at a time and leave the others in the store, which was not built.
+
+`WaitingStepsTest.aMatchBeyondItsRoomBreaksItThoughNoStepEverEnds` shows it.
+
 ## Still open
 
 - A `distinct` keeps each different value of its window.

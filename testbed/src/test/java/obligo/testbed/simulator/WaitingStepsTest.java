@@ -14,6 +14,7 @@ import java.util.List;
 import obligo.backtest.Budget;
 import obligo.formats.Format;
 import obligo.golden.Golden;
+import obligo.golden.KnownBug;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.state.Keys;
@@ -69,6 +70,20 @@ class WaitingStepsTest {
             .toList();
     assertThat(rows).hasSize(3);
     Golden.of(Format.STATE_STORE.id()).pin("waiting-rows", String.join("", rows));
+  }
+
+  @Test
+  @KnownBug(value = "endless-steps", fails = "verdicts")
+  void aMatchBeyondItsRoomBreaksItThoughNoStepEverEnds() {
+    var run = inASmallHeap("every[0,300] c: capture at b then always not leg(id == c.ref) at c");
+    for (long first = 0; first < EPOCHS * AN_EPOCH; first += AN_EPOCH) {
+      run.seal(B, events(CAPTURE, first, first + AN_EPOCH));
+    }
+    run.idle(10);
+    run.seal(C, events(LEG, EPOCHS * AN_EPOCH - 1, EPOCHS * AN_EPOCH));
+    run.idle(1_200);
+
+    assertThat(run.verdicts).as("verdicts").containsExactly(Verdict.BROKEN);
   }
 
   private static StoringCluster inASmallHeap(String formula) {
