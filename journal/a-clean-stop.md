@@ -20,7 +20,7 @@
 
 **Cost.** One sync at each start and stop. A start waits up to 1 s for the node, or 5 s if a process hangs.
 
-**What is left.** If the node is away at the start, the writer stamps records before it knows its last `until`. After a crash with the clock set back, those before that `until` are then refused, and their futures fail. The gap begins only at that `until`.
+**What is left.** If the node is away at the start, the writer stamps records before it knows its last `until`. After a crash with the clock set back, those before that `until` are then refused, and their futures fail. The gap [lasts until they truly happened](bugs/a-restart-hid-a-leap-of-the-clock.md), by the node's clock.
 
 ## Java
 

@@ -45,6 +45,9 @@ _READ_TIMEOUT_S = 10
 # A clock that gains more than this on the elapsed time has leapt.
 _SLIGHT_STEP_S = 0.1
 
+# A clock that is further than this ahead of the node's is wrong.
+_SLIGHT_LEAD = datetime.timedelta(seconds=1)
+
 _POST_BYTES = 1 << 20
 _POST_BYTES_AFTER_A_SLOW_ONE = 32 << 10
 _BUFFER_BYTES = 64 << 20
@@ -68,6 +71,15 @@ class Refused(Exception):
 
 class Unavailable(Exception):
     """No process has served a request in time. A post may or may not be saved."""
+
+
+class _Answer(NamedTuple):
+    """The node read `time`, if it gives one, between two readings of the monotonic clock."""
+
+    members: dict
+    asked: float
+    time: Optional[datetime.datetime]
+    answered: float
 
 
 class Client:
@@ -101,14 +113,16 @@ class Client:
         with self._in_order((os.getpid(), node, writer), _HELD_UP_S if body and not last else -math.inf, deadline) as lead_s:
             if lead_s:
                 headers["Obligo-Overtakes-Ms"] = str(math.ceil(1000 * lead_s))
-            return self._ask(_path(node, "events"), query, body, deadline, **headers)
+            return self._ask(_path(node, "events"), query, body, deadline, **headers).members
 
-    def _ask(self, path: str, query: dict, body: Optional[bytes], deadline: float, **headers: str) -> dict:
+    def _ask(self, path: str, query: dict, body: Optional[bytes], deadline: float, **headers: str) -> _Answer:
         while True:
-            turn = self._turn
+            turn, asked = self._turn, time.monotonic()
             try:
                 with self._open(turn, path, query, body, _POST_TIMEOUT_S, **headers) as answer:
-                    return json.load(answer)
+                    ms = answer.headers["Obligo-Time"]
+                    its_time = _UNIX_EPOCH + datetime.timedelta(milliseconds=int(ms)) if ms else None
+                    return _Answer(json.load(answer), asked, its_time, time.monotonic())
             except (OSError, http.client.HTTPException) as failure:
                 self._move_on(turn, failure, deadline)
 
@@ -225,7 +239,8 @@ class Writer:
         self._client, self._node, self._name = client, node, name
         self._lock = threading.Lock()
         deadline = time.monotonic() + (client._patience if patience is None else patience)
-        self._stand_at(client._ask(_path(node, "writers", name), {}, None, deadline))
+        self._first_answer = client._ask(_path(node, "writers", name), {}, None, deadline)
+        self._stand_at(self._first_answer.members)
 
     def _stand_at(self, position: dict) -> None:
         self._next: int = position["next"]
@@ -338,13 +353,13 @@ class WallClockWriter:
         self._fork_has_lost = mmap.mmap(-1, 1)
         # Records up to this time may be lost.
         self._lost_until: Optional[datetime.datetime] = None
-        self._began = _UNIX_EPOCH
+        self._began, self._began_ticked = _UNIX_EPOCH, -math.inf
         self._is_placed = False
         if self._run_file:
             try:
                 self._find_place(_START_S)
             except Unavailable:
-                self._began = self._tick()
+                self._began, self._began_ticked = self._tick(), self._ticked
         else:
             # Nothing else would show the next run that this one has been.
             self._find_place(client._patience)
@@ -358,12 +373,27 @@ class WallClockWriter:
         with self._changed:
             self._writer, self._is_placed = writer, True
             if self._began == _UNIX_EPOCH:
-                self._began = self._tick()
+                self._began, self._began_ticked = self._tick(), self._ticked
+            answer = writer._first_answer
+            lead, lag = self._errors_at_the_start(answer)
             self._began = max(self._began, (writer.until or _UNIX_EPOCH) + _MICROSECOND)
             self._latest = max(self._latest, self._began)
             # Nobody knows what a run that did not stop in good order had yet to send.
             if last_run not in ((writer.until.isoformat(),) if writer.until else (None, "new")):
                 self._lose(self._began - _MICROSECOND)
+                if answer.time and lag.total_seconds() > _SLIGHT_STEP_S:
+                    # What that run lost is later than this clock says, and so is what the node refuses as too old.
+                    self._lose(min(self._began + lag, answer.time))
+            elif last_run and lead > _SLIGHT_LEAD:
+                # The clock has leapt since the stop, over time that may yet come.
+                self._lose(self._began - _MICROSECOND)
+
+    def _errors_at_the_start(self, answer: _Answer) -> "tuple[datetime.timedelta, datetime.timedelta]":
+        """The least by which the clock was then ahead of the node's, and the least by which it was behind."""
+        if answer.time is None:
+            return datetime.timedelta(), datetime.timedelta()
+        earliest, latest = (answer.time - datetime.timedelta(seconds=at - self._began_ticked) for at in (answer.answered, answer.asked))
+        return self._began - latest, earliest - self._began
 
     def _begin(self) -> None:
         while not self._is_placed:

@@ -24,7 +24,7 @@ final class RunFile {
 
   private final @Nullable Path path;
   private final String running = RUNNING + UUID.randomUUID();
-  private final String found;
+  private String found;
 
   private RunFile(@Nullable Path path) {
     this.path = path;
@@ -39,6 +39,10 @@ final class RunFile {
 
   boolean stoppedAt(Position position) {
     return found.equals(textOf(position));
+  }
+
+  void forgetTheStop() {
+    found = "";
   }
 
   /** It notes nothing if another run has begun beside this one. */

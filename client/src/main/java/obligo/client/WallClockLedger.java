@@ -189,6 +189,10 @@ public final class WallClockLedger implements AutoCloseable {
           "this clock is %d s ahead of the nodes', and would end the future as a gap. Mend it, and start again"
               .formatted(check.lead().toSeconds()));
     }
+    if (check.lead().compareTo(timetable.epochLength().plus(bounds.skew())) > 0) {
+      // The clock has leapt since the stop, over epochs that may yet come.
+      runFile.forgetTheStop();
+    }
     var started = new WallClockLedger(ledger, timetable, clock, bounds, Ticker.SYSTEM, runFile);
     Daemons.start("ledger-clock", started::keepTime);
     return started;

@@ -20,12 +20,15 @@ import java.util.stream.Stream;
 import obligo.client.WallClockLedger.Timetable;
 import obligo.formats.BatchBytes;
 import obligo.formats.BatchRequest;
+import obligo.formats.ClockHeaders;
 import obligo.model.Batch;
 import obligo.model.Event;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class WallClockLedgerTest {
@@ -81,6 +84,24 @@ class WallClockLedgerTest {
         .isInstanceOf(Unavailable.class);
     resumeAt(350, folder).close();
     assertThat(saved()).containsExactly("0 MORE [50]", "0-2 GAP []", "3 GAP []");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, 0-2 SEAL []", "-5000, 0-2 SEAL []", "5000, 0-2 GAP []"})
+  void andAStartWithAClockThatIsAhead(long leadMillis, String between, @TempDir Path folder) {
+    var _ = stopAfterAnEventAt50(folder);
+    node.behave(
+        exchange -> {
+          exchange.getResponseHeaders().add(ClockHeaders.TIME, Long.toString(350 - leadMillis));
+          journal.handle(exchange);
+        });
+    WallClockLedger.resume(
+            folder.resolve("run"),
+            () -> Ledger.open(StubProcess.endpoints(node), "r0"),
+            TIMETABLE,
+            InstantSource.fixed(Instant.ofEpochMilli(350)))
+        .close();
+    assertThat(saved()).containsExactly("0 MORE [50]", between, "3 GAP []");
   }
 
   @Test

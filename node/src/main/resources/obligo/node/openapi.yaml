@@ -73,6 +73,7 @@ paths:
       responses:
         "200":
           description: What is saved of the writer.
+          headers: {Obligo-Time: {description: "The nodes' time, in milliseconds since 1970.", schema: {type: integer, format: int64}}}
           content:
             application/json:
               schema:

@@ -63,6 +63,7 @@ class PythonWritersTest {
           def answer(self, status):
               self.send_response_only(status)
               self.send_header("Content-Type", "application/problem+json")
+              self.send_header("Obligo-Time", int(1000 * datetime.datetime.now().timestamp()))
               self.end_headers()
               self.wfile.write(json.dumps({"detail": "", **position}).encode())
           def do_GET(self):
@@ -218,6 +219,44 @@ class PythonWritersTest {
   void soDoesAnythingThatMayHaveLostARecord(String before) throws IOException {
     assertThat(PythonClientTest.outputOf(WITH_A_RUN_FILE + before + "\nstart().close()"))
         .containsExactly("1 0 False", "2 0 False", "3 0 True", "4 0 False");
+  }
+
+  /** A writer whose clock is so many seconds ahead takes a record before it reaches the node. */
+  private static final String CUT_OFF_WITH_A_WRONG_CLOCK =
+      WITH_A_RUN_FILE
+          + """
+          def start_cut_off(lead):
+              right, serve = obligo._now, Process.do_GET
+              obligo._now = lambda: right() + datetime.timedelta(seconds=lead)
+              Process.do_GET = lambda self: self.answer(503)
+              writer = start()
+              saved = writer.write({})
+              Process.do_GET = serve
+              return writer, saved
+          """;
+
+  @Test
+  void andAStartWithAClockThatIsAhead() throws IOException {
+    String program =
+        """
+        start().close()
+        start_cut_off(30)[0].close()
+        """;
+    assertThat(PythonClientTest.outputOf(CUT_OFF_WITH_A_WRONG_CLOCK + program))
+        .startsWith("1 0 False", "2 0 False", "3 0 True");
+  }
+
+  @Test
+  void aCrashsGapLastsUntilTheNextStartThoughThatHasASlowClock() throws IOException {
+    String program =
+        """
+        start().write({}).result()
+        writer, saved = start_cut_off(-30)
+        saved.result()
+        writer.write({}).result()
+        """;
+    assertThat(PythonClientTest.outputOf(CUT_OFF_WITH_A_WRONG_CLOCK + program))
+        .containsExactly("1 0 False", "2 1 False", "3 0 True", "4 1 True", "5 1 True");
   }
 
   @Test

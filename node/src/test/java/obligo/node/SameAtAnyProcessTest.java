@@ -117,9 +117,10 @@ class SameAtAnyProcessTest {
     }
   }
 
-  @Test
-  void aLedgerHearsTheTimeThroughAnyProcess() {
-    assertThat(ask("log-1", "GET /v1/nodes/c/position", "", "A: b").headers())
+  @ParameterizedTest
+  @ValueSource(strings = {"GET /v1/nodes/c/position", "GET /v1/nodes/b/writers/w"})
+  void aLedgerOrAWriterHearsTheTimeThroughAnyProcess(String line) {
+    assertThat(ask("log-1", line, "", "A: b").headers())
         .containsKey(ClockHeaders.TIME.toLowerCase(Locale.ROOT));
   }
 

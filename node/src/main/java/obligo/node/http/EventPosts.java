@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import obligo.formats.ClockHeaders;
 import obligo.formats.Json;
 import obligo.model.BadInput;
 import obligo.node.host.Host;
@@ -337,7 +338,9 @@ final class EventPosts {
         throw Problem.notFound(
             "%s gives %s no exact writer %s".formatted(Sources.FILE, name, Json.quote(writer)));
       }
-      send(source.positionOf(writer), request);
+      NodeSource.Answer position = source.positionOf(writer);
+      request.setHeader(ClockHeaders.TIME, Long.toString(host.clock().nowMs()));
+      send(position, request);
     } catch (Problem problem) {
       if (problem.location().isEmpty() || request.relayed()) {
         throw problem;
