@@ -1,6 +1,6 @@
 # A hole in ticks was sealed as empty if it spanned the first epoch
 
-Found by a model that tested `c0e0b436`. **Open for a partition that has never been written.**
+Found by a model that tested `c0e0b436`.
 
 **How it showed.** With `"ticks": true`, a producer stopped just before its cluster began, and dropped its records for 30 s. 35 of 50 paid sales were `broken`. If it stopped just after the cluster began, they were `undecided`.
 
@@ -12,8 +12,14 @@ Found by a model that tested `c0e0b436`. **Open for a partition that has never b
 
 **Cost.** If a topic has older messages, and its ticks begin over 3 s after its cluster, that time is a gap. `"states": "off"` then has no effect.
 
-## Still open
+## A partition that has never been written (first-tick)
 
-The time before a partition's very first record is sealed as empty. `DroppedRecordsTest.orIfThereHasNeverBeenOne` shows it. No fix has been built. The same gap there would undo `"states": "off"` for everybody who starts a cluster and then its producers, as the manual's example does.
+**How it showed.** The time before a partition's very first record was still sealed as empty. A producer dropped its first 8 s, and 40 paid sales were `broken`. The same gap there would have undone `"states": "off"` for everybody who starts a cluster and then its producers.
 
-What is left to try is to treat the first record of the last partition as the first post of the last exact writer is treated. `FirstWatch` would then end the earlier epochs as gaps that keep states. It can only move its beginning back today, in memory and when it is read from the journal.
+**Fix.** The first record of the last partition counts as the first post of the last exact writer does. `FirstWatch` ends the epochs until then, and for the lateness, as gaps. States begin off after those, or at their first change, and the gaps from there keep them. That time can only grow, while the beginning of other sources can only shrink, so it is saved apart, in version 15 of the journal.
+
+A partition that is added after an epoch has ended is left out, since producers find it only after minutes and write to the others meanwhile. So is a cluster with `--no-past`, as it is for exact writers.
+
+**Tests.** `DroppedRecordsTest.orIfThereHasNeverBeenOne` and `theLastPartitionsFirstTickCountsAfterAFailoverAndStatesStillBeginOff`.
+
+**Cost.** Ticks that begin over 3 s after the first epoch leave a gap, though the service may not have run. So does a partition that was added since a first epoch in the past. Each entry then has about 9 bytes more, and 8 more with `"states": "off"`.

@@ -47,7 +47,7 @@ public enum Format {
    * position the order of its writers, and the end of a gap to the nanosecond. Version 14 adds what
    * a journal has promised to a change of the rules. Version 15 adds how many types of events a
    * ledger's restatement knows, and a mark of its own for a twin of an event of the same epoch. It
-   * adds to a position how long a writer has stood still.
+   * adds to a position how long a writer has stood still, and when the ticks of a topic began.
    */
   JOURNAL(Scope.STORED, 'J', 2, 15),
 

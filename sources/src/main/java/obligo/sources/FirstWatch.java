@@ -1,6 +1,7 @@
 package obligo.sources;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.EpochTimes;
@@ -9,7 +10,12 @@ import obligo.model.EpochTimes;
  * When a source began to watch: when it first served. If it expects history, that is at the
  * earliest time that a named writer has stated since, for only those send theirs in order. Its
  * first epoch was fixed before that, perhaps by hours, and the time in between is as unknown as the
- * time before. Exact writers each say when they begin, and the last of them counts.
+ * time before. Exact writers each say when they begin, and the last of them counts. So does the
+ * last partition to get its first tick.
+ *
+ * <pre>
+ * bytes = (0 from)? (0 0 statesFrom)? (0 0 0 ticksFrom)?
+ * </pre>
  */
 public final class FirstWatch {
   static final int TAG = 0;
@@ -23,6 +29,11 @@ public final class FirstWatch {
   /** 0 if states begin with the first whole epoch. */
   private long statesFromMs;
 
+  /** 0 unless the first tick that some partition ever had came long after the first epoch. */
+  private long ticksFromMs;
+
+  private boolean mayHaveMissedTicks;
+
   FirstWatch(SourceContext context) {
     this.context = context;
     times = context.source().times();
@@ -32,6 +43,18 @@ public final class FirstWatch {
     fromMs = fromMs == 0 ? timeMs : Math.min(fromMs, timeMs);
   }
 
+  /** Producers may have run before their topic had a record. */
+  void noteThatProducersMayHaveRun() {
+    mayHaveMissedTicks = true;
+  }
+
+  /** No epoch has ended yet, and some partition's producers are known to be heard from then on. */
+  void ticksBeginAt(long timeMs) {
+    if (mayHaveMissedTicks) {
+      ticksFromMs = Math.max(ticksFromMs, timeMs);
+    }
+  }
+
   /** Whether it waits for some exact writer to say when that begins. */
   boolean isUndecided() {
     return fromMs == SourceState.UNTIL_TOLD_MS;
@@ -39,7 +62,7 @@ public final class FirstWatch {
 
   /** When it began to watch, or 0 if that was with its first epoch. */
   long fromMs() {
-    return fromMs;
+    return Math.max(fromMs, ticksFromMs);
   }
 
   boolean hasAnUnknownPast() {
@@ -56,7 +79,12 @@ public final class FirstWatch {
     stated(record.timeMs(), nextEpoch);
     long timeMs = Math.max(record.timeMs(), times.startMs(nextEpoch));
     boolean counts = context.source().statesBeginOff() && record.changesState();
-    if (counts && times.epochAt(timeMs) < firstEpochOfStates()) {
+    // A partition that is read later may yet put off the first whole epoch.
+    boolean mayProveEarly =
+        mayHaveMissedTicks
+            && nextEpoch == context.firstEpoch()
+            && (statesFromMs == 0 || timeMs < statesFromMs);
+    if (counts && (mayProveEarly || times.epochAt(timeMs) < firstEpochOfStates())) {
       statesFromMs = timeMs;
     }
   }
@@ -80,7 +108,7 @@ public final class FirstWatch {
   }
 
   long firstWholeEpoch() {
-    return Math.max(context.firstEpoch(), times.epochAt(fromMs - 1) + 1);
+    return Math.max(context.firstEpoch(), times.epochAt(fromMs() - 1) + 1);
   }
 
   void write(ByteWriter out) {
@@ -93,14 +121,22 @@ public final class FirstWatch {
       out.writeVarint(0);
       out.writeVarint(statesFromMs);
     }
+    if (ticksFromMs > 0) {
+      LongStream.of(TAG, 0, 0, ticksFromMs).forEach(out::writeVarint);
+    }
   }
 
   void readAfterTag(ByteReader in) {
     long timeMs = in.readVarint();
     if (timeMs > 0) {
       beginsBy(timeMs);
+      return;
+    }
+    long ofStatesMs = in.readVarint();
+    if (ofStatesMs > 0) {
+      statesFromMs = Math.min(ofStatesMs, statesFromMs == 0 ? Long.MAX_VALUE : statesFromMs);
     } else {
-      statesFromMs = Math.min(in.readVarint(), statesFromMs == 0 ? Long.MAX_VALUE : statesFromMs);
+      ticksFromMs = Math.max(ticksFromMs, in.readVarint());
     }
   }
 }

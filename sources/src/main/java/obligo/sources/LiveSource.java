@@ -194,6 +194,9 @@ public final class LiveSource {
    * must follow {@link #begin} at once.
    */
   public void noteUnknownPast(long nowMs) {
+    if (isOfATopic()) {
+      state.firstWatch.noteThatProducersMayHaveRun();
+    }
     if (lastServedMs == 0 && batcher.nextEpoch() == state.context.firstEpoch()) {
       writers.noteUnknownPast(nowMs);
     } else if (lastServedMs == 0 && !isOfATopic()) {

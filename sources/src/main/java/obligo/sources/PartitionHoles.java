@@ -28,9 +28,13 @@ final class PartitionHoles {
   private final SettingsByTime settings;
   private final long beginningMs;
 
+  /** Whether no epoch has ended. A partition that is added after that begins with no loss. */
+  private final boolean isSourceNew;
+
   /** Whether it has messages from before the cluster, though none that was read had a time. */
   private final boolean hasAnUnreadPast;
 
+  private long ticksFromMs;
   private Rhythm rhythm;
   private int leaderEpoch;
   private long electedMs;
@@ -46,7 +50,8 @@ final class PartitionHoles {
     leaderEpoch = offsets.of(partition).leaderEpoch();
     latenessMs = live.latenessMs();
     beginningMs = source.times().startMs(live.context().firstEpoch());
-    hasAnUnreadPast = offsets.of(partition).offset() > 0 && live.sealedUntilMs() <= beginningMs;
+    isSourceNew = live.sealedUntilMs() <= beginningMs;
+    hasAnUnreadPast = offsets.of(partition).offset() > 0 && isSourceNew;
   }
 
   /** What follows was written under that leadership. */
@@ -74,7 +79,11 @@ final class PartitionHoles {
       boolean wasSteady = rhythm.isSteady();
       boolean isLoss = rhythm.reachedMs() > 0 && leapsTo(timeMs);
       if (!isLoss && lacksTheFirstTicksBefore(timeMs)) {
-        found.add(new LostTimes.Span(beginningMs, timeMs + latenessMs));
+        if (rhythm.reachedMs() > 0 || hasAnUnreadPast) {
+          found.add(new LostTimes.Span(beginningMs, timeMs + latenessMs));
+        } else if (isSourceNew) {
+          ticksFromMs = timeMs + latenessMs;
+        }
       }
       // Producers drop either the oldest of what they kept for the new leader, or the newest.
       if (!isLoss && !wasSteady && rhythm.reachedMs() - keptMs < electedMs) {
@@ -119,7 +128,6 @@ final class PartitionHoles {
   private boolean lacksTheFirstTicksBefore(long timeMs) {
     Source.Kafka kafka = settings.at(beginningMs).requireKafka();
     return rhythm.reachedMs() < beginningMs
-        && (rhythm.reachedMs() > 0 || hasAnUnreadPast)
         && awaitsTicks(kafka)
         && timeMs - beginningMs > safeMs(kafka);
   }
@@ -201,6 +209,11 @@ final class PartitionHoles {
 
   Rhythm rhythm() {
     return rhythm;
+  }
+
+  /** If its very first record came long after the first epoch, until when some may lack. Or 0. */
+  long ticksFromMs() {
+    return ticksFromMs;
   }
 
   /** The times that must end as gaps. */

@@ -559,6 +559,7 @@ public final class TopicSource {
                 offsets.set(part.partition(), mark);
                 electedMs.put(part.partition(), holes.electedMs());
                 holes.found().forEach(this::addGapOfAHole);
+                live.firstWatch().ticksBeginAt(holes.ticksFromMs());
                 frontiers.wrote(writer, credible.greatest(taken, end + 1));
                 frontiers.isAlive(writer, idleAtMs);
               }));

@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.golden.KnownBug;
+import obligo.model.Batch;
 import obligo.sources.TopicPost.Brokers;
 import obligo.sources.TopicPost.Description;
 import obligo.sources.TopicPost.Message;
@@ -308,14 +309,55 @@ class DroppedRecordsTest {
     assertThat(node.gaps()).contains(15_000L).allMatch(it -> it < 40_000);
   }
 
-  @Test
-  @KnownBug(value = "first-tick", fails = "the time before the first tick")
-  void orIfThereHasNeverBeenOne() {
-    begin(TOPIC + ", 'ticks': true");
-    writeTicks(30_000, 60_000);
+  @ParameterizedTest(name = "a past: {0}, from {1} s on: {2}")
+  @CsvSource({"true, 30, true", "true, 2, false", "false, 30, false"})
+  void orIfThereHasNeverBeenOne(boolean hasAPast, long second, boolean isAGap) {
+    node = new TestNode(TOPIC + ", 'ticks': true");
+    if (hasAPast) {
+      node.beginAt(0);
+    }
+    begun(node, 1);
+    writeTicks(1000 * second, 60_000);
     readUntil(200_000, 1000);
     assertThat(node.sealedUntilMs()).isGreaterThan(60_000);
-    assertThat(node.gaps()).as("the time before the first tick").contains(15_000L);
+    assertThat(node.gaps().contains(15_000L))
+        .as("the time before the first tick")
+        .isEqualTo(isAGap);
+    assertThat(node.gaps()).allMatch(it -> isAGap && it < 40_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLastPartitionsFirstTickCountsAfterAFailoverAndStatesStillBeginOff(boolean opensEarly) {
+    node = new TestNode("'topic': 't', 'lateness': '2s', 'states': 'off', 'ticks': true");
+    node.beginAt(0);
+    begun(node, 3);
+    String first = record(opensEarly ? "opened" : "tick", 1, 1000);
+    node.feed(3, List.of(part(0, 0, List.of(first))));
+    node.feed(3, List.of(part(1, 0, ticksUpToAMinute(30))));
+    node.failOverFor(0);
+    for (int round = 0; round < 20; round++) {
+      List<Part> parts = new ArrayList<>();
+      for (int number = 0; number < 3; number++) {
+        int from = (int) node.topic().position(node.clock()).partitions().get(number).offset();
+        List<String> all = ticksUpToAMinute(number == 1 ? 30 : 1);
+        parts.add(part(number, from, all.subList(from, all.size())));
+      }
+      node.feed(3, parts);
+      node.runUntil(node.nowMs + 500);
+    }
+    assertThat(node.sealedUntilMs()).isGreaterThan(50_000);
+    assertThat(node.gaps()).contains(0L, 15_000L, 29_000L).allMatch(it -> it < 40_000);
+    long statesFromMs = opensEarly ? 1000 : node.gaps().getLast() + 100;
+    assertThat(node.startsOf(Batch::restate)).containsExactly(statesFromMs);
+    assertThat(node.startsOf(it -> it.end() == Batch.End.GAP && !it.marks().keepsStates()))
+        .allMatch(it -> it < statesFromMs);
+  }
+
+  private static List<String> ticksUpToAMinute(int fromSecond) {
+    return IntStream.rangeClosed(fromSecond, 60)
+        .mapToObj(it -> record("tick", 0, 1000L * it))
+        .toList();
   }
 
   @Test
