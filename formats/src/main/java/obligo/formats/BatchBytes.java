@@ -152,9 +152,12 @@ public final class BatchBytes {
     }
   }
 
-  /** Whether an encoded batch says which types its restatement knows. */
+  /**
+   * Whether an encoded batch says which types its restatement knows. That flag is in the second
+   * byte of a varint. Whether the bytes are sound is for their reader to say.
+   */
   static boolean saysWhatItKnows(byte[] encoded) {
-    return (new ByteReader(encoded).readVarint() & HAS_KNOWN) != 0;
+    return encoded.length > 1 && encoded[0] < 0 && (encoded[1] & (HAS_KNOWN >> 7)) != 0;
   }
 
   private static Batch.Marks readMarks(int flags, int events, ByteReader in) {
