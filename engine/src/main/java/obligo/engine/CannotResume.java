@@ -16,9 +16,12 @@ public final class CannotResume extends BadInput {
 
   /** Journals drop only what no open instance reads, so the log must have opened one again. */
   public static CannotResume withoutThePast() {
-    return lackingEpochs(
-        "If the copy is within the retention, you can instead abandon the rules of the old"
-            + " instances, which makes them undecided");
+    return new CannotResume(
+        "the journals no longer have epochs that the verdict log lacks the verdicts of, so the log"
+            + " was restored from a copy that is older than they reach. Put back a newer copy of the"
+            + " log, or restore every process from the same copy. If the copy is within the"
+            + " retention, you can instead abandon the rules of the old instances, which makes them"
+            + " undecided");
   }
 
   /** The same for a hub, which only reports it, and goes on with all else. */
@@ -26,11 +29,6 @@ public final class CannotResume extends BadInput {
     return new CannotResume(
         "%s. Only old instances of these rules wait here: %s"
             .formatted(withoutThePast().getMessage(), String.join(", ", rules)));
-  }
-
-  /** The log does not say which instances those epochs had, so none can be given up. */
-  public static CannotResume withoutUndeclaredEpochs() {
-    return lackingEpochs("Abandoning rules does not help this node");
   }
 
   /** A store drops a row only once the log has its verdict, so the log must have gone back. */
@@ -41,13 +39,5 @@ public final class CannotResume extends BadInput {
             + " restore every process from the same copy. You can instead abandon these rules, which"
             + " makes their open instances undecided: "
             + String.join(", ", rules));
-  }
-
-  private static CannotResume lackingEpochs(String ofAbandoning) {
-    return new CannotResume(
-        "the journals no longer have epochs that the verdict log lacks the verdicts of, so the log"
-            + " was restored from a copy that is older than they reach. Put back a newer copy of the"
-            + " log, or restore every process from the same copy. "
-            + ofAbandoning);
   }
 }

@@ -47,12 +47,6 @@ public final class Abandonments {
     return version.number() < newest && isAbandoned(version, rule, it -> !it.spares(owner, epoch));
   }
 
-  /** The same, whichever the owner is. */
-  public boolean isAbandonedEverywhere(Rulebook.Version version, int rule, long epoch) {
-    return isAbandoned(
-        version, rule, it -> it.sparedFrom().values().stream().allMatch(from -> epoch < from));
-  }
-
   /**
    * Whether its instances are given up, but for those that are {@linkplain Circumstances spared}.
    */

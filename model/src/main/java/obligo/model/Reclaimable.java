@@ -22,11 +22,6 @@ public final class Reclaimable<T> {
     return known != null ? known : makeIfAbsent();
   }
 
-  /** Whether it has ever been made. This stays true if it is taken back. */
-  public boolean wasMade() {
-    return made != null;
-  }
-
   /** The value, unless it would have to be made. */
   public @Nullable T peek() {
     SoftReference<T> reference = made;

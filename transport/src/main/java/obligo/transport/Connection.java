@@ -71,12 +71,6 @@ final class Connection {
   /** Whether a message was due while there was no room for it. */
   private boolean blocked;
 
-  /** Whether the next message is to be acknowledged at once. */
-  private boolean wantsReceipt;
-
-  /** How many segments had been written with the last such message, or 0. */
-  private long receiptFor;
-
   Connection(Transport transport, int peer, int place) {
     this.place = place;
     this.transport = transport;
@@ -117,18 +111,6 @@ final class Connection {
   void sendBy(long timeMs) {
     sendAtMs = Math.min(sendAtMs, timeMs);
     transport.wakeBy(place, timeMs);
-  }
-
-  void requestReceipt(long nowMs) {
-    wantsReceipt = fencingToken != 0 && transport.listener().hasMessage(peer);
-    receiptFor = 0;
-    if (wantsReceipt) {
-      sendBy(nowMs);
-    }
-  }
-
-  boolean awaitsReceipt() {
-    return wantsReceipt || stream.acknowledged() < receiptFor;
   }
 
   void enclose(byte[] logMessage, long byMs) {
@@ -270,8 +252,6 @@ final class Connection {
   private void restart(int newGeneration, boolean losesState, long nowMs) {
     generation = newGeneration;
     stream = new ReliableStream();
-    wantsReceipt = false;
-    receiptFor = 0;
     renewAtMs = NEVER;
     request = Packet.Request.NOTHING;
     probeAtMs = NEVER;
@@ -313,8 +293,6 @@ final class Connection {
       byte[] message = transport.listener().takeMessage(peer);
       writeGossip(nowMs);
       stream.write(message, nowMs);
-      receiptFor = wantsReceipt ? stream.written() : receiptFor;
-      wantsReceipt = false;
     } else if (isOpen && stream.hasRoom()) {
       writeGossip(nowMs);
     } else if (blocked && fencingToken == 0 && transport.fencingToken() != 0) {
@@ -326,11 +304,6 @@ final class Connection {
     owesPacket |= stream.owesAcknowledgement();
     while (!logMessages.isEmpty() || (isOpen && (owesPacket || stream.hasSegmentToSend()))) {
       Packet.Segment segment = isOpen ? stream.nextSegment() : null;
-      if (segment != null
-          && segment.number() + 1 == receiptFor
-          && request == Packet.Request.NOTHING) {
-        request = Packet.Request.REPLY;
-      }
       boolean hasStream = isOpen && (owesPacket || segment != null);
       transport.send(
           new Address(peer, replica),

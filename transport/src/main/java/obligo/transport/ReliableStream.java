@@ -86,10 +86,6 @@ final class ReliableStream {
     return next;
   }
 
-  long written() {
-    return written;
-  }
-
   long acknowledged() {
     return written - unacknowledged.size() - unsent.size();
   }

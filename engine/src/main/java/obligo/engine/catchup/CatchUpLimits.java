@@ -83,10 +83,6 @@ public record CatchUpLimits(
         ofSettler);
   }
 
-  public CatchUpLimits withInstanceBytes(LongSupplier bytes) {
-    return withRooms(bytes, ofSettler);
-  }
-
   public CatchUpLimits withRooms(LongSupplier bytes, Supplier<SettlerLimits> settler) {
     return new CatchUpLimits(
         workAStep,

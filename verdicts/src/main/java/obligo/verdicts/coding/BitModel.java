@@ -40,11 +40,6 @@ public final class BitModel {
     return states.length;
   }
 
-  /** Reads one context's state: see {@link obligo.model.Prefetch}. */
-  public int prefetch(int context) {
-    return states[context];
-  }
-
   // These are kept short enough for even the quick compiler to inline them into the coder's loops.
 
   static int chance(int state) {

@@ -136,12 +136,6 @@ public final class Coder {
     return left > 0 ? coded << left | raw(left, value) : coded;
   }
 
-  /** Reads the odds that coding a small {@link #number} will: see {@link obligo.model.Prefetch}. */
-  public static int prefetchNumber(BitModel model, int kind) {
-    int base = kind * NUMBER_CONTEXTS;
-    return model.prefetch(base) + model.prefetch(base + Long.SIZE + 12);
-  }
-
   /** A {@link #number} from 0 to {@code max}. */
   public long number(BitModel model, int kind, long max, long value) {
     return atMost(max, number(model, kind, value));

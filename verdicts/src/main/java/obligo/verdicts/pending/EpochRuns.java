@@ -37,10 +37,6 @@ final class EpochRuns {
     return openInstances;
   }
 
-  boolean contains(long epoch) {
-    return runOf(epoch) != null;
-  }
-
   /**
    * Adds epochs that it lacks. They all belong to one version, since the numbers of rules mean
    * something else in the next.

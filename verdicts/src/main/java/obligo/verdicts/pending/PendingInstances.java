@@ -355,11 +355,6 @@ public final class PendingInstances {
     return Math.max(0, next - EPOCHS_BEFORE_RUNS);
   }
 
-  /** Whether this is an old pending epoch of a hub, which takes no room of its own. */
-  public boolean isInARun(long epoch) {
-    return runs.contains(epoch);
-  }
-
   /**
    * Visits each run of a hub's old epochs, with a copy of its first epoch and the epoch after its
    * last. A run lies within one version.
