@@ -4,6 +4,7 @@ import static obligo.client.StubJournal.paid;
 import static obligo.client.StubProcess.answer;
 import static obligo.client.StubProcess.endpoints;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -18,6 +19,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import obligo.client.Ledger.Options;
 import obligo.formats.BatchRequest;
+import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Position;
@@ -459,6 +461,15 @@ class LedgerTest {
     assertThatThrownBy(() -> Ledger.open(endpoints(leader).withPatience(Duration.ZERO), "r0"))
         .isInstanceOf(Unavailable.class)
         .hasMessageContaining(leader.url());
+  }
+
+  @Test
+  @KnownBug(value = "start-while-away", fails = "not to raise a throwable but caught.*Unavailable")
+  void opensWhileTheClusterIsAway() {
+    leader.close();
+    Endpoints away = endpoints(leader).withPatience(Duration.ZERO);
+
+    assertThatCode(() -> Ledger.open(away, "r0").close()).doesNotThrowAnyException();
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
+import obligo.golden.KnownBug;
 import obligo.node.deployment.IngestLimits;
 import obligo.node.deployment.Settings;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,17 @@ class LimitsAfterAFailoverTest {
   @Test
   void andCountsByTheRulesThatItsProcessHasHeardOfWhileTheLogIsAway(@TempDir Path folder)
       throws IOException {
+    assertItCountsByTheSecondRules(folder, List.of());
+  }
+
+  @Test
+  @KnownBug(value = "K93-rest", fails = "the answers to six events")
+  void evenIfThatProcessHasRestartedSince(@TempDir Path folder) throws IOException {
+    assertItCountsByTheSecondRules(folder, List.of("b", "c"));
+  }
+
+  private static void assertItCountsByTheSecondRules(Path folder, List<String> restarted)
+      throws IOException {
     var limits = new IngestLimits(100, 1, 10, IngestLimits.DEFAULT.maxLeadEpochs(), 1);
     String twice = LocalServers.RULES + "rule too on q: ask at all expect reply(id == q.id) at c";
     String six =
@@ -61,11 +73,15 @@ class LimitsAfterAFailoverTest {
       assertThat(cluster.postToLeader(six).statusCode()).isEqualTo(413);
 
       cluster.stopAtOnce(List.of("log-0", "log-1", "log-2"));
+      for (String process : restarted) {
+        cluster.stop(process);
+        cluster.start(process);
+      }
       cluster.stop("a");
       String one = "{'node':'a','epoch':1000,'end':'more','events':[{'type':'ask','id':1}]}";
       assertThat(cluster.postToLeader(one).statusCode()).isEqualTo(200);
 
-      assertThat(bodies(cluster, six)).contains("the rules");
+      assertThat(bodies(cluster, six)).as("the answers to six events").contains("the rules");
     }
   }
 

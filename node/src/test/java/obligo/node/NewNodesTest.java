@@ -1,6 +1,7 @@
 package obligo.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -10,10 +11,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import obligo.golden.KnownBug;
 import obligo.node.deployment.AddedNodes;
 import obligo.node.deployment.Deployment;
+import obligo.node.deployment.Machine;
 import obligo.node.deployment.Placement;
+import obligo.node.deployment.PortPlan;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.deployment.Seats;
 import obligo.node.deployment.Settings;
@@ -166,6 +170,22 @@ class NewNodesTest {
         .hasSize(1);
     assertThatThrownBy(() -> AddedNodes.place("east", machine, before, all))
         .hasMessageContaining("which is down");
+  }
+
+  @Test
+  @KnownBug(value = "K78", fails = "which is down")
+  void oneCanBeAddedWhileOneOfThreeMachinesIsDown() {
+    List<Machine> machines = Stream.of("m1", "m2", "m3").map(Machine::parse).toList();
+    var homes = Placement.spread(List.of("a", "b", "c"), Set.of(), machines);
+    Deployment before = Placement.plan(".", homes, machines, NEW_CORE, PortPlan.counting());
+    Set<String> down =
+        before.processes().stream()
+            .filter(it -> it.machine().equals("m3"))
+            .map(ProcessSpec::name)
+            .collect(Collectors.toSet());
+    assertThat(AddedNodes.place("east", "m1", before, Set.of()).addedNodes()).hasSize(1);
+
+    assertThatCode(() -> AddedNodes.place("east", "m1", before, down)).doesNotThrowAnyException();
   }
 
   private static Host hostOf(LocalServers cluster, String process) {

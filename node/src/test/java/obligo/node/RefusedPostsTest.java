@@ -12,6 +12,7 @@ import java.util.Base64;
 import java.util.List;
 import obligo.formats.Json;
 import obligo.formats.Sha256;
+import obligo.golden.KnownBug;
 import obligo.node.security.Grant;
 import obligo.sources.SourceStatus;
 import org.junit.jupiter.api.Test;
@@ -137,6 +138,18 @@ class RefusedPostsTest {
   })
   void aPostThatIsCutShortIsKnownByItsDigestOnlyIfThatIsRight(
       String first, String second, String verdict, @TempDir Path folder) throws IOException {
+    assertThat(verdictsAfter(folder, first, second)).containsExactly(verdict);
+  }
+
+  @Test
+  @KnownBug(value = "K40-rest", fails = "actual: ..undecided.. to")
+  void oneThatStatedNoDigestLeavesNoGapEitherOnceItIsSaved(@TempDir Path folder)
+      throws IOException {
+    assertThat(verdictsAfter(folder, "cut with no digest", "same")).containsExactly("broken");
+  }
+
+  private static List<String> verdictsAfter(Path folder, String first, String second)
+      throws IOException {
     try (var cluster = LocalServers.withSources(folder, SOURCE.replace("500ms", "5s")).startAll()) {
       long timeMs = System.currentTimeMillis();
       Await.until("it asks", () -> post(cluster, "a", "", record("ask", 0, timeMs)) == 200);
@@ -144,9 +157,9 @@ class RefusedPostsTest {
       String body = record("reply", 7, timeMs + 100);
       String digest = "sha-256=:%s:".formatted(Base64.getEncoder().encodeToString(Sha256.of(body)));
       for (String step : List.of(first, second)) {
-        if (step.equals("cut")) {
-          postCutShort(
-              cluster, "log-0", "Idempotency-Key: k\r\nContent-Digest: " + digest + "\r\n", "");
+        if (step.startsWith("cut")) {
+          String stated = step.equals("cut") ? "Content-Digest: " + digest + "\r\n" : "";
+          postCutShort(cluster, "log-0", "Idempotency-Key: k\r\n" + stated, "");
           Await.until("the leader has heard", () -> hasHeardOfARefusal(cluster));
         } else {
           String sent = step.equals("other") ? record("reply", 8, timeMs + 100) : body;
@@ -166,7 +179,7 @@ class RefusedPostsTest {
             List.of("a", "b", "c").forEach(node -> post(cluster, node, until, ""));
             return !verdicts(cluster).isEmpty();
           });
-      assertThat(verdicts(cluster)).containsExactly(verdict);
+      return verdicts(cluster);
     }
   }
 

@@ -28,6 +28,7 @@ import obligo.engine.durable.owner.StoredSearch;
 import obligo.engine.durable.rows.Durability;
 import obligo.formats.Format;
 import obligo.golden.Golden;
+import obligo.golden.KnownBug;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
 import obligo.model.Batch;
@@ -952,6 +953,18 @@ class DurablePathTest {
     IntStream.range(0, EPOCHS).forEach(epoch -> seal(cluster, epoch, 0, events(HOLD, 1)));
 
     assertThat(cluster.journal(2).first()).isGreaterThan(EPOCHS - 70);
+  }
+
+  @Test
+  @KnownBug(value = "K95", fails = "the first epoch kept")
+  void norTheLocalJournalsThatItHasRead() {
+    hasLocalJournals = true;
+    VirtualCluster cluster =
+        start("rule r on h: hold at a expect eventually[0,9000] capture(id == h.id) at b", 0);
+
+    IntStream.range(0, EPOCHS).forEach(epoch -> seal(cluster, epoch, 0, events(HOLD, 1)));
+
+    assertThat(cluster.journal(1).first()).as("the first epoch kept").isPositive();
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import obligo.backtest.Budget;
 import obligo.engine.heap.HeapShare;
 import obligo.engine.heap.ProcessHeap;
+import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Verdict;
@@ -238,6 +239,28 @@ class InstanceHeapTest {
     cluster.tick();
 
     assertThat(cluster.hasRoomForKeys(0, Batch.sealed(0, events(REQ, 1, _ -> -1)))).isFalse();
+  }
+
+  @Test
+  @KnownBug(value = "H81-rest", fails = "room for more keys")
+  void alsoIfItWasCutOffFromTheLogAsThatWasAdded() {
+    var cluster =
+        new SmallCluster(
+            NODES, "rule first on r: ack at s expect ack at s", Budget.forHeap(1 << 20));
+    cluster.virtual.leader(0).orElseThrow().stop();
+    long start =
+        cluster.change(
+            "state open(k) from req to ack rule known on r: req at s expect open(k == r.k) at a");
+    cluster.virtual.leader(NODES.size()).orElseThrow().stop();
+    cluster.failOver(0, Budget.forHeap(1 << 20));
+    cluster.idle((int) start + 1, 0, 1);
+
+    cluster.seal(0, events(REQ, 8_000, i -> i));
+    cluster.tick();
+
+    assertThat(cluster.hasRoomForKeys(0, Batch.sealed(0, events(REQ, 1, _ -> -1))))
+        .as("room for more keys")
+        .isFalse();
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualMonitor;
 import obligo.engine.Tuning;
+import obligo.golden.KnownBug;
 import obligo.language.RuleStarts;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -56,6 +57,20 @@ class JournalClaimsTest {
     assertTrimmed(0);
     cluster.restart(1);
     assertAllAreMet("paid", 1, 0);
+  }
+
+  @Test
+  @KnownBug(value = "K97-rest", fails = "^assertTrimmed: ")
+  void evenOnceItsHubHasRestarted() {
+    cluster = start(PAID + "rule former on s: sale at t1 expect sale(id == s.id) at t0\n");
+    trade(20, NOBODY);
+    long end = cluster.change(PAID);
+    trade((int) end + 40, NOBODY);
+    cluster.virtual.leader(1).ifPresent(VirtualMonitor::stop);
+    cluster.restartHub(1);
+    trade(200, 1);
+
+    assertTrimmed(0);
   }
 
   @Test
