@@ -19,5 +19,9 @@
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.obligo</groupId>
+      <artifactId>obligo-golden</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import obligo.formats.Json;
+import obligo.golden.KnownBug;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Timetable;
 import org.junit.jupiter.api.Test;
@@ -101,6 +102,27 @@ class NewStatesTest {
 
       Await.until("all are judged", () -> verdicts(cluster).size() == 3);
       assertThat(verdicts(cluster)).containsExactlyInAnyOrder("a undecided", "b broken", "c met");
+    }
+  }
+
+  /** The ledger says that it wrote the restatement before the state's events were declared. */
+  @Test
+  @KnownBug(value = "two-changes", fails = "actual: ..a broken.. to")
+  void evenIfAnEarlierChangeDeclaredThem(@TempDir Path folder) throws IOException {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT, "event ask()").startAll()) {
+      var first = NewFieldsTest.post(cluster, 1, EVENTS, NODES, /* isDryRun= */ false);
+      assertThat(first.statusCode()).as(first.body()).isEqualTo(200);
+      var second = NewFieldsTest.post(cluster, 2, WITH_A_STATE, NODES, /* isDryRun= */ false);
+      long start = Json.parse(second.body()).get("start").integer();
+      for (String node : List.of("a", "b", "c")) {
+        save(cluster, "{'node':'%s','epoch':0,'through':%d}".formatted(node, start - 1));
+      }
+
+      save(cluster, "{'node':'a','epoch':%d,'restate':true,'knows':['ask']}".formatted(start));
+      save(cluster, "{'node':'a','epoch':%d,'events':[{'type':'ask'}]}".formatted(start + 1));
+
+      Await.until("it is judged", () -> !verdicts(cluster).isEmpty());
+      assertThat(verdicts(cluster)).containsExactly("a undecided");
     }
   }
 

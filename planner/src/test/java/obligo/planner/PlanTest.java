@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import obligo.golden.KnownBug;
 import obligo.language.Rules;
 import obligo.model.Field;
 import obligo.model.Topology;
@@ -93,15 +94,30 @@ class PlanTest {
 
   @Test
   void butOtherRulesNeverShortenTheKeyOfALongOne() {
-    Plan plan =
-        Plans.of(
-            """
-            rule long on h: hold at a expect eventually[0,7d] hold(id == h.id, currency == h.currency) at b
-            rule one on r: release at a expect hold(currency == "EUR") at b or hold(currency == "USD") at b
-            rule two on r: release at a expect hold(id == r.id) at b or hold(amount == r.id) at b
-            """);
+    Plan plan = planWithOtherKeysBesideAWindowOf("7d");
+    assertThat(keyOfTheFirstRule(plan)).containsExactly("currency", "id");
+  }
+
+  @Test
+  @KnownBug(value = "K134", fails = "the key")
+  void norThatOfAShortOneToAFieldWhichManyShare() {
+    Plan plan = planWithOtherKeysBesideAWindowOf("9");
+    assertThat(keyOfTheFirstRule(plan)).as("the key").contains("id");
+  }
+
+  private static List<String> keyOfTheFirstRule(Plan plan) {
     var query = (Query.Events) plan.rule(0).lookups().getFirst().query();
-    assertThat(query.index().key()).extracting(Field::name).containsExactly("currency", "id");
+    return query.index().key().stream().map(Field::name).toList();
+  }
+
+  private static Plan planWithOtherKeysBesideAWindowOf(String window) {
+    return Plans.of(
+        """
+        rule first on h: hold at a expect eventually[0,%s] hold(id == h.id, currency == h.currency) at b
+        rule one on r: release at a expect hold(currency == "EUR") at b or hold(currency == "USD") at b
+        rule two on r: release at a expect hold(id == r.id) at b or hold(amount == r.id) at b
+        """
+            .formatted(window));
   }
 
   @ParameterizedTest
