@@ -203,6 +203,19 @@ class GoldenPostsTest {
   }
 
   @Test
+  void andTheTimeOfAFirstTickThatCameLate() {
+    var node = new TestNode(TopicSourceTest.TOPIC + ", 'ticks': true");
+    node.beginAt(0);
+    TopicSourceTest.begun(node, 1);
+    node.feed(1, List.of(TopicSourceTest.part(0, 0, List.of(record("tick", 0, 30_000)))));
+
+    GOLDEN.pin("topic-post-with-a-late-first-tick", node.lastEntry());
+    var watch = new ByteWriter();
+    LongStream.of(FirstWatch.TAG, 0, 0, Shop.NOON_MS + 32_000).forEach(watch::writeVarint);
+    assertThat(node.lastEntry()).containsSequence(watch.toByteArray());
+  }
+
+  @Test
   void soIsWhenItsBrokersWereLastSeen() {
     var node = new TestNode(TopicSourceTest.TOPIC);
     node.runUntil(20_000);

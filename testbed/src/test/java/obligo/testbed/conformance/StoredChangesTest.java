@@ -92,7 +92,9 @@ class StoredChangesTest {
     "level-12/grown, false",
     "level-12/grown, true",
     "level-13/grown, false",
-    "level-13/grown, true"
+    "level-13/grown, true",
+    "level-14/grown, false",
+    "level-14/grown, true"
   })
   @TakesMinutes
   void storedStepsGoOnWithAnAddedFieldAndNode(String sample, boolean fromBackup) throws Exception {
@@ -168,7 +170,8 @@ class StoredChangesTest {
         "level-10/lost-site",
         "level-11/lost-site",
         "level-12/lost-site",
-        "level-13/lost-site"
+        "level-13/lost-site",
+        "level-14/lost-site"
       })
   @TakesMinutes
   void theOtherSitesGoOnWithoutALostOne(String sample) throws Exception {
@@ -203,7 +206,8 @@ class StoredChangesTest {
         "level-10/lost-site",
         "level-11/lost-site",
         "level-12/lost-site",
-        "level-13/lost-site"
+        "level-13/lost-site",
+        "level-14/lost-site"
       })
   @TakesMinutes
   void aBackupFromBeforeTheLossBringsEverySiteBack(String sample) throws Exception {

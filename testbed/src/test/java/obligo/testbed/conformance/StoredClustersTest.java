@@ -64,7 +64,9 @@ class StoredClustersTest {
     "level-12/replicated, replicated",
     "level-12/stored, replicated",
     "level-13/replicated, replicated",
-    "level-13/stored, replicated"
+    "level-13/stored, replicated",
+    "level-14/replicated, replicated",
+    "level-14/stored, replicated"
   })
   @TakesMinutes
   void aClusterThatAReleaseWroteGoesOnToTheRightVerdicts(String name, String journal)

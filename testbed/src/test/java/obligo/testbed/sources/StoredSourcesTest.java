@@ -92,7 +92,8 @@ class StoredSourcesTest {
         "level-10/sources",
         "level-11/sources",
         "level-12/sources",
-        "level-13/sources"
+        "level-13/sources",
+        "level-14/sources"
       })
   void sourcesAndASinkGoOnFromWhereAReleaseLeftThem(String sample, @TempDir Path kafka)
       throws Exception {
