@@ -26,4 +26,4 @@
 
 `WallClockLedger.stop` leaves the open epoch open, and `resume` seals up to the present. `resume` takes a supplier of the ledger, so that the file is marked before an opening that may fail. `close` still leaves a gap, since a `try` calls it after an exception too. `needsRestate` is true after each start, since states may end with the process.
 
-A ledger needs the cluster's declarations to build an event, so it cannot start while the cluster is away. To keep them in the file was not built: the ledger would also have to number its batches before it knows where the node stands.
+A ledger needs the cluster's declarations to build an event, so it cannot start while the cluster is away. To keep them in the file was not built: the ledger would also have to number its batches before it knows where the node stands. `LedgerTest.opensWhileTheClusterIsAway` shows that, as **start-while-away**.

@@ -59,6 +59,6 @@ The last option is now built, and the Python client sends the header. A post of 
 
 **Cost.** One SHA-256 of each body that states one, at the writer and at the leader, and 8 bytes in a notice. The time was not measured.
 
-**Still a gap.** A post that is refused for want of memory before its headers are looked at, and old news that reaches a later leader, or comes after 1,024 further posts.
+**Still a gap.** A post that is refused for want of memory before its headers are looked at, and old news that reaches a later leader, or comes after 1,024 further posts. So is a post with no digest, which `RefusedPostsTest` shows as **K40-rest**.
 
 **Test.** `RefusedPostsTest.aPostThatIsCutShortIsKnownByItsDigestOnlyIfThatIsRight`, in both orders, with the right body, with another under the same header, and with an equal one of another key.

@@ -28,5 +28,5 @@ Sources need no mark, and so neither does the Python client, which posts only to
 
 **Cost.** Format level 14: two bytes for each restating batch. A restatement that names nothing, and has no key of such a state on, now leaves that state unknown where it was rightly off. No design avoids that, since its bytes are those of the resent one. What earlier releases saved is read as before.
 
-**What is left.** If the events were declared by an earlier change, a restatement is trusted as before. So ledgers must be prepared, and have saved what they wrote before that, when the state is added.
+**What is left.** If the events were declared by an earlier change, a restatement is trusted as before. So ledgers must be prepared, and have saved what they wrote before that, when the state is added. That is so even if it says that it did not know them: `NewStatesTest.evenIfAnEarlierChangeDeclaredThem`, marked **two-changes**.
 A batch that holds a new event is taken to have been written as a whole after its declaration.

@@ -8,7 +8,7 @@ Suspected by a model that tested a cluster with a machine down, and then reprodu
 
 **Fix.** `apply` asks which processes are down, and chooses others wherever that keeps the replicas as far apart. Otherwise it refuses at once, and names the process.
 
-**What is left.** With only three machines, no node can be added while one is down.
+**What is left.** With only three machines, no node can be added while one is down. `NewNodesTest.oneCanBeAddedWhileOneOfThreeMachinesIsDown` shows that, as **K78**.
 
 **Tests.** `NewNodesTest.itsJournalGetsNoReplicaAtAProcessThatIsDown`.
 

@@ -12,7 +12,7 @@ Where a type has over three sets of key fields, the planner goes by the commones
 
 ## The fix
 
-A rule whose windows add up to 600 epochs is spared that. Shorter rules, global ones, and steps whose place a match gives keep their keys, and so can still be given a busy one.
+A rule whose windows add up to 600 epochs is spared that. Shorter rules, global ones, and steps whose place a match gives keep their keys, and so can still be given a busy one. `PlanTest` shows that as **K134**.
 
 A store of 0.2.0 may now hold a question that no plan asks. Its settler used to wait for such a version for ever. It now drops its rows, and has their owners ask again, once.
 

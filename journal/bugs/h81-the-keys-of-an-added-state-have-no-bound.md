@@ -10,6 +10,6 @@ The checkpoint has no history for a state that has not begun, since a restore ma
 
 ## Still open
 
-A node that is cut off from the log from before a state is added, while its ledger goes on, cannot know of it. Nor does a node note one while it still needs a checkpoint of the old core. No test shows these. To count every event as a possible key would refuse the ledgers of all clusters during an outage of the log, so that was not built. A way round: add states while `status` shows every node, or give that node a larger heap.
+A node that is cut off from the log from before a state is added, while its ledger goes on, cannot know of it. Nor does a node note one while it still needs a checkpoint of the old core. `InstanceHeapTest.alsoIfItWasCutOffFromTheLogAsThatWasAdded` shows the first, as **H81-rest**. To count every event as a possible key would refuse the ledgers of all clusters during an outage of the log, so that was not built. A way round: add states while `status` shows every node, or give that node a larger heap.
 
 [An owner's backlog in the new core](../an-owners-backlog.md#what-is-left) has the background.

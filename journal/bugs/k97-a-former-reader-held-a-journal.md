@@ -8,7 +8,7 @@
 
 **Fix.** For earlier versions it keeps the last epoch that their instances can read: the version's end, and the sum of the rule's windows. A claim that is beyond that by more than the longest look-back no longer counts for that journal. The claim alone would not do, since that of a stored instance is its cursor, and not its epoch.
 
-**What is left.** A new hub has no claim of a node that is away, and counts it from epoch 0. A rule with no deadline still counts for good. A dead node that is retired holds journals until it is closed, [on purpose](retired-closes.md).
+**What is left.** A new hub has no claim of a node that is away, and counts it from epoch 0. A rule with no deadline still counts for good. A dead node that is retired holds journals until it is closed, [on purpose](retired-closes.md). `JournalClaimsTest.evenOnceItsHubHasRestarted` shows the first, as **K97-rest**.
 
 **Cost.** A hub keeps a number for each pair of places, where it kept a bit for each node. That was not measured.
 
