@@ -15,6 +15,8 @@ Suspected by a model that tested the fix of [W325](w325-another-log-vouched-for-
 
 **Test.** `TraceTest.theTimeOfARotatedFileThatIsMissingIsUnknown`.
 
-**Cost.** Files that are named after the minute of their rotation have a gap at each, until they are joined.
+**The first fix made needless gaps.** A model that tested it found that it compared times as decimal numbers, so hourly files had a gap at each midnight and before the current file. A gap leaves states unknown, so 320 of 677 verdicts of a whole log were `undecided`. `NamedPeriod` now reads the names as times, and the same test has those cases.
+
+**Cost.** Files that are rotated by size and named after the time have a gap at each rotation, until they are joined. Those named as `log.2030-01-31.0` have one at each midnight, and those numbered upwards have one before the current file. In each case the names cannot show that no file is missing.
 
 **What is left.** Files with unrelated names count as different writers' logs. If several files of one day have only that day as their number, a missing one is not seen.
