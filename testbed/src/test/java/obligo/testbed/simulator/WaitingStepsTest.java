@@ -24,6 +24,7 @@ import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * One stored instance calls for more steps than its heap holds, while the node that they ask is
@@ -73,7 +74,6 @@ class WaitingStepsTest {
   }
 
   @Test
-  @KnownBug(value = "endless-steps", fails = "verdicts")
   void aMatchBeyondItsRoomBreaksItThoughNoStepEverEnds() {
     var run = inASmallHeap("every[0,300] c: capture at b then always not leg(id == c.ref) at c");
     for (long first = 0; first < EPOCHS * AN_EPOCH; first += AN_EPOCH) {
@@ -84,6 +84,77 @@ class WaitingStepsTest {
     run.idle(1_200);
 
     assertThat(run.verdicts).as("verdicts").containsExactly(Verdict.BROKEN);
+  }
+
+  /** Their node is away at first, so the instance gets a horizon, and must get past it. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "every[0,300] c: capture at b then always not leg(id == c.ref) at c | BROKEN",
+        "every c: capture at b then always[0,1d] not leg(id == c.ref) at c | BROKEN",
+        "always every[0,0] c: capture at b then always not leg(id == c.ref) at c | BROKEN",
+        "some[0,300] c: capture at b then eventually leg(id == c.ref) at c | MET",
+        "some c: capture at b then some l: leg(id == c.ref) at c then l.ref > 0 | MET"
+      })
+  void stepsThatStayOpenHoldNothingBackOnceTheirNodeHasAnswered(String formula, Verdict right) {
+    var run = inASmallHeap(formula);
+    run.stop(C);
+    sealCaptures(run);
+    run.idle(10);
+    assertThat(steps(run)).isBetween(1_000, 1_300);
+
+    run.restart(C);
+    run.idle(100);
+    assertThat(run.cluster.leader(A).orElseThrow().monitor().status().costly()).isEmpty();
+    run.seal(C, events(LEG, EPOCHS * AN_EPOCH - 1, EPOCHS * AN_EPOCH));
+    run.idle(5);
+    assertThat(run.verdicts).containsExactly(right);
+  }
+
+  /** The last capture, or the want of more, decides each of these while c is away. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "every[0,300] c: capture at b then (c.ref < 5999 and eventually leg(id == c.ref) at c)",
+        "every[0,300] c: capture at b then"
+            + " (always not leg(id == c.ref) at a and eventually leg(id == c.ref) at c)",
+        "always[60,300] some[0,5] c: capture at b then eventually leg(id == c.ref) at c"
+      })
+  void noMatchWaitsThatCouldDecideWithoutTheSilentNode(String formula) {
+    var run = inASmallHeap(formula);
+    run.stop(C);
+    sealCaptures(run);
+    run.seal(A, events(LEG, EPOCHS * AN_EPOCH - 1, EPOCHS * AN_EPOCH));
+    run.idle(20);
+
+    assertThat(run.verdicts).containsExactly(Verdict.BROKEN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "every[0,300] c: capture at b then always not leg(id == c.ref) at c",
+        "every[0,300] c: capture at b then some[0,0] d: capture(id == c.ref) at b"
+            + " then eventually leg(id == d.ref) at c"
+      })
+  @KnownBug(value = "H89-steps", fails = "steps in one judgement")
+  void stepsThatCannotWaitKeepToTheirRoomToo(String formula) {
+    var run = inASmallHeap(formula);
+    sealCaptures(run);
+    run.idle(10);
+
+    assertThat(steps(run)).as("steps in one judgement").isLessThan(3_000);
+  }
+
+  private static void sealCaptures(StoringCluster run) {
+    for (long first = 0; first < EPOCHS * AN_EPOCH; first += AN_EPOCH) {
+      run.seal(B, events(CAPTURE, first, first + AN_EPOCH));
+    }
+  }
+
+  private static int steps(StoringCluster run) {
+    return run.cluster.stores().of(A).rows(Table.INSTANCES);
   }
 
   private static StoringCluster inASmallHeap(String formula) {

@@ -69,7 +69,7 @@ public final class AskedSources {
     this.instances = instances;
     digest = context.newDigest();
     divisions = new Divisions(context);
-    waiting = new WaitingMatches(context, instances);
+    waiting = new WaitingMatches(context, instances, byNumber::get);
     Progress.HEARD.forEach(
         context.tables(),
         (in, number) -> {

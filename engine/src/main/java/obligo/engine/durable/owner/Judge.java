@@ -121,9 +121,7 @@ final class Judge {
       steps.end(instance);
     } else {
       write(instance, ownSteps.values());
-      if (waiting.hasHorizon(instance)
-          && waiting.admit(
-              instance, known.awaited.stream().anyMatch(each -> each.row().step != null))) {
+      if (waiting.hasHorizon(instance) && waiting.admit(instance, known.awaited)) {
         steps.forerunners().wake(instance.id);
       }
     }
@@ -270,13 +268,17 @@ final class Judge {
                     .anyMatch(each -> each.source().heard().through(each.row().id).most() >= due)
             ? evaluator.wakeEpochs(instance.formula(), instance.anchor(), facts)
             : new long[] {due};
+    long goesOnAt = waiting.goesOnAt(instance);
     Map<AskedSource, Long> lastNeeded = new HashMap<>(2);
     known.awaited.forEach(each -> lastNeeded.merge(each.source(), each.to(), Math::max));
     StoredFacts.Awaited last = null;
     for (StoredFacts.Awaited each : known.awaited) {
       long to = Objects.requireNonNull(lastNeeded.get(each.source()));
       LongUnaryOperator next =
-          through -> Arrays.stream(epochs).filter(epoch -> epoch > through).reduce(to, Math::min);
+          through ->
+              Arrays.stream(epochs)
+                  .filter(epoch -> epoch > through)
+                  .reduce(through < goesOnAt ? Math.min(to, goesOnAt) : to, Math::min);
       AskedRows.Row early = steps.forerunners().of(each.row().id);
       if (early != null) {
         steps

@@ -3,10 +3,13 @@ package obligo.engine.durable.owner;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import obligo.engine.durable.rows.DurableContext;
@@ -16,7 +19,9 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.Epochs;
 import obligo.planner.Lookup;
+import obligo.planner.RulePlan;
 import obligo.planner.Values;
+import obligo.protocol.Frontier;
 import obligo.protocol.InstanceId;
 import obligo.protocol.Matches;
 import obligo.state.Keys;
@@ -30,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * instance's steps in the heap, so one that has too many gets a <b>horizon</b>. Such matches of
  * later epochs wait here, and the instance takes those epochs for unanswered. It is given the next
  * of them once earlier steps have ended.
+ *
+ * <p>No match may wait that could decide its instance. So they wait only for an {@link
+ * AwaitedNode}, and only while that is behind them, even if the steps then outgrow their room.
  *
  * <pre>
  * key = letter 0 instance                             value = horizon
@@ -54,6 +62,9 @@ final class WaitingMatches {
   private final Tables tables;
   private final InstanceTable instances;
   private final LongSupplier roomBytes;
+  private final int owner;
+  private final IntFunction<@Nullable AskedSource> sourceOfNode;
+  private final IdentityHashMap<RulePlan, Optional<AwaitedNode>> forms = new IdentityHashMap<>();
   private final NavigableMap<InstanceId, Long> horizons = new TreeMap<>();
 
   /** Those whose next judgement begins with further matches. */
@@ -65,7 +76,12 @@ final class WaitingMatches {
   /** Where the search for the matches of instances that have ended goes on, while there is one. */
   private byte @Nullable [] sweepFrom = firstKey();
 
-  WaitingMatches(DurableContext context, InstanceTable instances) {
+  WaitingMatches(
+      DurableContext context,
+      InstanceTable instances,
+      IntFunction<@Nullable AskedSource> sourceOfNode) {
+    owner = context.node();
+    this.sourceOfNode = sourceOfNode;
     tables = context.tables();
     roomBytes = context.instanceBytes();
     this.instances = instances;
@@ -103,7 +119,10 @@ final class WaitingMatches {
   /** Keeps a new match, unless its row can take it. One that is told again is kept once. */
   boolean keeps(StoredInstance row, Lookup lookup, Matches news, int at) {
     long epoch = news.epoch(at);
-    if (callsForSteps(row, lookup) && row.matches.size() >= room() && !hasHorizon(row)) {
+    if (callsForSteps(row, lookup)
+        && row.matches.size() >= room()
+        && !hasHorizon(row)
+        && isFullOfUnanswered(row)) {
       setHorizon(
           row.id,
           IntStream.range(0, row.matches.size())
@@ -124,13 +143,53 @@ final class WaitingMatches {
     return true;
   }
 
+  private @Nullable AwaitedNode formOf(StoredInstance row) {
+    return forms.computeIfAbsent(row.rule, AwaitedNode::of).orElse(null);
+  }
+
+  /** Whether a row's newest matches, of which the awaited node has said nothing, fill the room. */
+  private boolean isFullOfUnanswered(StoredInstance row) {
+    AwaitedNode form = formOf(row);
+    List<Integer> place = form == null ? List.of() : row.nodesOf(form.question(), owner);
+    if (form == null || place.size() != 1) {
+      return false;
+    }
+    AskedSource source = sourceOfNode.apply(place.getFirst());
+    if (source == null) {
+      return true;
+    }
+    int room = (int) Math.min(room(), row.matches.size());
+    int step = row.steps.size() - room / 2;
+    Frontier through =
+        step < 0 ? source.heard().cursor().through() : source.heard().through(row.steps.get(step));
+    return through.least() < form.firstReadFor(row.matches.epoch(row.matches.size() - room));
+  }
+
+  /** The epoch whose answers could bear on the first match that waits, or else -1. */
+  long goesOnAt(StoredInstance row) {
+    Long horizon = horizons.isEmpty() ? null : horizons.get(row.id);
+    AwaitedNode form = horizon == null ? null : formOf(row);
+    return horizon == null || form == null ? -1 : form.firstReadFor(horizon + 1);
+  }
+
+  private boolean isAheadOfItsNode(StoredInstance row, List<StoredFacts.Awaited> awaited) {
+    AwaitedNode form = formOf(row);
+    long epoch = goesOnAt(row);
+    return form != null
+        && awaited.stream()
+            .anyMatch(
+                each ->
+                    each.row().step != null
+                        && form.steps().contains(each.lookup().slot())
+                        && each.source().heard().through(each.row().id).least() < epoch);
+  }
+
   /**
-   * For an instance with a horizon that was judged in vain. Returns whether it should be judged
-   * again with more. One that awaits no step gets more in any case, since nothing else could let it
-   * go on.
+   * For an instance with a horizon that was judged in vain, and awaits these. Returns whether it
+   * should be judged again with more.
    */
-  boolean admit(StoredInstance row, boolean awaitsAStep) {
-    boolean mayGoOn = row.matches.size() < room() / 2 || !awaitsAStep;
+  boolean admit(StoredInstance row, List<StoredFacts.Awaited> awaited) {
+    boolean mayGoOn = row.matches.size() < room() / 2 || !isAheadOfItsNode(row, awaited);
     if (mayGoOn) {
       admitted.add(row.id);
     }
