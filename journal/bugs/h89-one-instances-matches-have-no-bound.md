@@ -8,7 +8,7 @@ Nothing bounded the matches of a single instance that had several steps or an ag
 
 A stored instance is read into the heap with all its open steps, at about 1 kB each. They pile up while the node that they ask is silent, or if each stays open for long.
 
-One that has a match for each 2 kB of the room for instances now gets a horizon. Later matches that call for steps wait in rows of their own (`WaitingMatches`), and it takes their epochs for unanswered, which is safe for any form of rule. The journals keep what those steps will read, and `status` names the rule. It goes on once half of its steps have ended, or none awaits an answer, or it has a larger heap.
+One that has a match for each 2 kB of the room for instances now gets a horizon, [if those matches can decide nothing yet](#steps-that-never-end-endless-steps). Later matches that call for steps wait in rows of their own (`WaitingMatches`), and it takes their epochs for unanswered, which is safe for any form of rule. The journals keep what those steps will read, and `status` names the rule. It goes on once half of its steps have ended, or their node has caught up, or it has a larger heap.
 
 - To keep all matches in the row, and open only some steps, would have left the row without a bound.
 - To drop the later matches and ask again needs a new place in the order of rows for each span. It would also bound the search of a past, and is what we would build next.
@@ -19,7 +19,7 @@ One that has a match for each 2 kB of the room for instances now gets a horizon.
 On real processes with heaps of 400 MiB, 500,000 payments called for steps at a silent node. Before, the owner ran out of memory. Now none did, and the verdict came 50 s after that node's return. A short rule was up to 2.4 s behind in samples 10 s apart, on shared cores.
 At first such an instance was judged every 10 s, and `status` read all its steps. It once got no answer from that node, so both were changed.
 
-**Cost.** An instance that waits is late, even if a match that waits would decide it, and is judged after pauses that double from 5 s to 320 s. Each judgement still stalls its node. Its waiting matches and the journals take disk.
+**Cost.** An instance that waits is also judged after pauses that double from 5 s to 320 s. Each judgement still stalls its node. Its waiting matches and the journals take disk.
 
 ## A stored instance's look-back
 
@@ -29,16 +29,29 @@ It was first answered in one piece, with a match for each epoch. A settler now a
 
 ## Steps that never end (endless-steps)
 
-Still open. A model found it on real processes with heaps of 256 MiB. The rule was `every[0,900] c: pay(...) then always not back(id == c.id)`, with 50,000 payments and no fault. A `back` of the last one gave no verdict in 900 further epochs. The build from before the horizon gave `broken`, as this one does with 4,000 payments.
+The first horizon held for any rule, until half of the steps had ended. That was a regression, which a model found on real processes with heaps of 256 MiB. The rule was `every[0,900] c: pay(...) then always not back(id == c.id)`, with 50,000 payments and no fault. No such step ever ends, so a `back` of the last payment gave no verdict in 900 further epochs. The build from before the horizon gave `broken`.
 
-No such step ever ends, so the instance never passes its horizon. By reading, the journals are kept from there on too. A larger room would only move the limit. A cure must judge some steps at a time and leave the others in the store, which was not built.
+**Fix.** A match now waits only if it could decide nothing anyway. That takes two things.
 
-`WaitingStepsTest.aMatchBeyondItsRoomBreaksItThoughNoStepEverEnds` shows it.
+- **The rule has an `AwaitedNode`.** It has one outermost `some` or `every`, and only answers of a single node can decide what follows `then`. That rules out a comparison or an aggregate there, a second node, a group, a place that the match gives and a key that may be absent. No operator around it may be one that a stretch without matches decides.
+- **That node is behind.** It has not answered for the first epoch that the steps of those matches would read, or has yet to take in the earlier steps. A deadline wakes the instance when it has, and the next matches get their steps however many are open.
+
+The same case now gives `broken`. In `WaitingStepsTest`, nine cases fail without the fix.
+
+**Cost.** All other steps have no bound again, as before the horizon.
+
+**Not chosen.**
+
+- A larger room only moves the limit, and leaves instances without a verdict that the heap would have held.
+- To wait for a silent node in a rule of any form would save more processes. But a later match that breaks the rule by itself, or at another node, would then wait for that node too.
+- To judge some steps at a time and leave the others in the store is the cure. A row lists all its matches and steps, and a fold takes all earlier epochs as known. So it needs a row for each span, which is a new format, and a fold that can skip a span. It was not built.
 
 ## Still open
 
-- A `distinct` keeps each different value of its window.
-- Any other look-back of a stored instance is first answered in one piece: that of a group, of a window that slides or goes on after the trigger, or with steps.
-- A horizon divides no epoch, and bounds no steps that other steps call for.
+- **H89-distinct.** A `distinct` keeps each different value of its window. Ten times the values made a row eleven times as large.
+- **H89-look-back.** Any other look-back of a stored instance is first answered in one piece: that of a group, of a window that slides or goes on after the trigger, or with steps. Ten times the past made the largest packet eleven times as large.
+- **H89-steps.** Each judgement reads all open steps, and only those above wait. A horizon also divides no epoch, and bounds no steps that other steps call for.
 
-No test shows these. A way round: a larger heap, a shorter window, or a rule that each of those events triggers by itself.
+A horizon is no cure for these: the later values of a `distinct` are just those that decide it.
+
+`LargeRowsTest` and `WaitingStepsTest.stepsThatCannotWaitKeepToTheirRoomToo` are expected to fail. They show the growth in the simulator, and not the end of a process. A way round: a larger heap, a shorter window, or a rule that each of those events triggers by itself.
