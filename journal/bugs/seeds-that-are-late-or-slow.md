@@ -8,6 +8,7 @@ Found by the simulator, which a model ran on 41,100 fresh crossed seeds and on e
 | 76109945, 76117375 | The same, by 9 and 3 s | **Fixed.** Both rules have an `always` with no window that reads no atom without end. Monitors and explanations went by the plan, and so took them for rules with a deadline. They now go by the rule as it is written, as the manual does. The cost is that a later epoch can no longer decide such an instance |
 | 76231875 | Three stored instances have no verdict within the run's limit. They get it if the run has 900 s | Traced: no search goes round in circles, as we had suspected. A feed searches eight pieces at a time, which here are 64 matches, and each search takes 1 to 2 s. So a row or two are included at a time. With the usual limits those are 131,072 matches |
 | 76117590 | Half a verdict a second, with pieces of eight rows | The same at `8652565d` |
+| 88130546 | With a heap for one event at a time, 40 verdicts are missing at the limit of 100 s | All come if the run has longer: it takes about 105 s, and took about 85 s at `c0e0b436`. Not traced |
 | 76119680 | One verdict takes 547 ms | The same at `8652565d` |
 | 4 of 24 in the mode `hostile`, and 8 of 24 in `loaded` | They break the mode's checks | The six that were compared fail at `8652565d` too. Seven of `loaded` pass without the simulator's tiny limits. Those of `hostile` are not traced |
 
