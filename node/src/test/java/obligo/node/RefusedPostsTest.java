@@ -39,13 +39,7 @@ class RefusedPostsTest {
             "it asks", () -> post(cluster, "a", "", record.formatted("ask", timeMs)) == 200);
         String dropped = record.formatted("reply", timeMs + 100) + rests.get(id);
         Await.until("it refuses", () -> post(cluster, "b", "", dropped) / 100 == 4);
-        Await.until(
-            "it is judged",
-            () -> {
-              String until = "&until=" + System.currentTimeMillis();
-              List.of("a", "b", "c").forEach(node -> post(cluster, node, until, ""));
-              return verdicts(cluster).size() == judged;
-            });
+        tickUntilJudged(cluster, judged);
       }
       assertThat(verdicts(cluster)).containsExactly("undecided", "undecided");
     }
@@ -66,13 +60,7 @@ class RefusedPostsTest {
       assertThat(post(cluster, "b", "", record("reply", 1, timeMs + 3100))).isEqualTo(503);
       majority.forEach(cluster::start);
       Await.until("the next leader has heard", () -> hasHeardOfARefusal(cluster));
-      Await.until(
-          "both are judged",
-          () -> {
-            String until = "&until=" + System.currentTimeMillis();
-            List.of("a", "b", "c").forEach(node -> post(cluster, node, until, ""));
-            return verdicts(cluster).size() == 2;
-          });
+      tickUntilJudged(cluster, 2);
       assertThat(verdicts(cluster)).containsExactly("undecided", "undecided");
     }
   }
@@ -91,13 +79,7 @@ class RefusedPostsTest {
       assertThat(post(cluster, token, "b", "", record("reply", 0, timeMs + 100))).isEqualTo(503);
       assertThat(cluster.secrets.tokens().revoke(role)).isOne();
       majority.forEach(cluster::start);
-      Await.until(
-          "it is judged",
-          () -> {
-            String until = "&until=" + System.currentTimeMillis();
-            List.of("a", "b", "c").forEach(node -> post(cluster, node, until, ""));
-            return !verdicts(cluster).isEmpty();
-          });
+      tickUntilJudged(cluster, 1);
       assertThat(verdicts(cluster)).containsExactly("undecided");
     }
   }
@@ -117,13 +99,7 @@ class RefusedPostsTest {
         postCutShort(cluster, seat, headers, "");
       }
       Await.until("it returns", () -> post(cluster, "b", "", body) == 200);
-      Await.until(
-          "it is judged",
-          () -> {
-            String until = "&until=" + System.currentTimeMillis();
-            List.of("a", "b", "c").forEach(node -> post(cluster, node, until, ""));
-            return !verdicts(cluster).isEmpty();
-          });
+      tickUntilJudged(cluster, 1);
       assertThat(verdicts(cluster)).containsExactly("broken");
     }
   }
@@ -172,13 +148,7 @@ class RefusedPostsTest {
           Await.until("it is saved", () -> cluster.send(request).statusCode() == 200);
         }
       }
-      Await.until(
-          "it is judged",
-          () -> {
-            String until = "&until=" + System.currentTimeMillis();
-            List.of("a", "b", "c").forEach(node -> post(cluster, node, until, ""));
-            return !verdicts(cluster).isEmpty();
-          });
+      tickUntilJudged(cluster, 1);
       return verdicts(cluster);
     }
   }
@@ -218,6 +188,16 @@ class RefusedPostsTest {
               .formatted(uri.getPath(), uri.getQuery(), cluster.token, headers, start);
       socket.getOutputStream().write(request.getBytes(UTF_8));
     }
+  }
+
+  private static void tickUntilJudged(LocalServers cluster, int instances) {
+    Await.until(
+        "all are judged",
+        () -> {
+          String until = "&until=" + System.currentTimeMillis();
+          List.of("a", "b", "c").forEach(node -> post(cluster, node, until, ""));
+          return verdicts(cluster).size() >= instances;
+        });
   }
 
   private static boolean hasHeardOfARefusal(LocalServers cluster) {
