@@ -12,4 +12,7 @@ Found by the simulator, which a model ran on 41,100 fresh crossed seeds and on e
 | 76119680 | One verdict takes 547 ms | The same at `8652565d` |
 | 4 of 24 in the mode `hostile`, and 8 of 24 in `loaded` | They break the mode's checks | The six that were compared fail at `8652565d` too. Seven of `loaded` pass without the simulator's tiny limits. Those of `hostile` are not traced |
 
+At `9c80cfb8`, 4 of the 24 `hostile` seeds from 10,000,000,200 failed. All four are [hot keys](a-costly-rule-can-delay-others-on-the-new-core.md), beside which a verdict took 512 to 565 ms. Seed 10,000,000,216 no longer leaves instances open after its rule's removal, though no fix was aimed at that.
+Of the 24 `loaded` seeds from 1,000, ten failed: eight did not end, and two lacked verdicts. They were not traced.
+
 **Tests.** `CrossedTest` has 76231125 and 76117375, which pass, and 76231875 with `slow search`. That one may pass: it ends so close to its limit that quicker leases tipped it, and its cause is not fixed.
