@@ -36,7 +36,7 @@ The first horizon held for any rule, until half of the steps had ended. That was
 - **The rule has an `AwaitedNode`.** It has one outermost `some` or `every`, and only answers of a single node can decide what follows `then`. That rules out a comparison or an aggregate there, a second node, a group, a place that the match gives and a key that may be absent. No operator around it may be one that a stretch without matches decides.
 - **That node is behind.** It has not answered for the first epoch that the steps of those matches would read, or has yet to take in the earlier steps. A deadline wakes the instance when it has, and the next matches get their steps however many are open.
 
-The same case now gives `broken`. In `WaitingStepsTest`, nine cases fail without the fix.
+The same case now gives `broken`. In `WaitingStepsTest`, nine cases fail without the fix. Two instances with a million steps in all at a silent node still kept to heaps of 400 MiB. Their verdicts came about 150 s after its return, on overloaded cores.
 
 **Cost.** All other steps have no bound again, as before the horizon.
 
