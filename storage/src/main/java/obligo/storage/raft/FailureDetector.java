@@ -94,7 +94,16 @@ final class FailureDetector {
 
   /** For how long a seat that {@link #isThere} may be silent. */
   Duration longestSilence() {
-    return timeout.multipliedBy(Math.max(LEAST_STRETCH, slowdown()));
+    return silenceWith(slowdown());
+  }
+
+  /** The same for the replies of one seat, which a third that is starved does not delay. */
+  Duration longestSilenceOf(int seat) {
+    return silenceWith(ownSlowdown() * slowdownOf(seat));
+  }
+
+  private Duration silenceWith(int slowdown) {
+    return timeout.multipliedBy(Math.max(LEAST_STRETCH, slowdown));
   }
 
   /**
