@@ -13,3 +13,11 @@ Found by a model that tested changes of rules at e2d2d397.
 **Tests.** `NewFieldsTest.aLocalJournalThatIsLostOrOldDropsNoField` and `aJournalThatLostEveryDiskCountsAsCheckedOnlyWithItsNoteOfTheFields`.
 
 **Cost.** On the new core, a process that starts while the control log is away answers 503 to JSON events with undeclared members, for a local journal or one whose three replicas all restarted. Events without such members, and those of Java ledgers, are still saved.
+
+## Still open
+
+That cost is K79, in `WhileOthersAreAwayTest`. A model looked for a cure, and built none.
+
+- **Trusting the journal's note** brings this bug back. A disk from before a field was declared has the same bytes as a sound one of a cluster that never declared it.
+- **Trusting it where the note in the machine's memory vouches for the disk** would help only after restarts of processes, and no local journal has such a note. It is also unproved, since a journal that lost every disk has a floor again before it has its note of the fields.
+- **Saving the undeclared members** until the control log answers is safe, but changes the journal's format, and stores what users take to be dropped.
