@@ -16,5 +16,5 @@ A model ran these on real processes: up to three nodes and three processes of th
 ## What is left
 
 - **Instances that the epochs before the cut decide are given up**, even if their ledgers send those epochs only after `accept-loss`. The cut lies 5 s beyond the last epoch, so with ledgers that had stopped, no rule of under 5 s keeps an open instance.
-- **Journals and the log on one disk can wait for each other.** Verdicts wait below 64 MiB free, and the journals cannot be trimmed without them. With a retention of 20 MiB and a backlog that began at 140 MiB free, the log stayed at 50 until room was made. The earlier build came down to 19, and got through.
-- **A leader that rests keeps its lead on a slow disk if both followers rest too.** That takes slow spells of all three disks in turn. With syncs of 300 ms, the lead had not moved after 12 s.
+- **Journals and the log on one disk waited for each other**, which is [since fixed](bugs/journals-and-the-log-waited-for-each-other.md). Verdicts waited below 64 MiB free, and the journals cannot be trimmed without them. With a retention of 20 MiB and a backlog that began at 140 MiB free, the log stayed at 50 until room was made. The earlier build came down to 19, and got through.
+- **A leader that rests kept its lead on a slow disk if both followers rested too**, which is [since fixed](bugs/a-leader-that-rested-kept-a-slow-disk.md). That takes slow spells of all three disks in turn. With syncs of 300 ms, the lead had not moved after 12 s.

@@ -12,6 +12,6 @@ In the same run the log stopped at 23 MiB free, and served its verdicts. It caug
 
 **What is left.** Verdicts that have no room must wait, and with no retention every disk fills in the end. A few bytes of records can yield many verdicts, so one very large command can still pass the margin.
 
-**Cost.** A backlog has 192 MiB of the reserve, where it had 240. Followers report the new level, so the format `replication` is version 10.
+**Cost.** A backlog had 192 MiB of the reserve, where it had had 240. That [held up the trimming of journals](journals-and-the-log-waited-for-each-other.md), so the margin is now 24 MiB. Followers report the new level, so the format `replication` is version 10.
 
 **Tests.** `SlowLogTest.recordsWaitWhileItsDisksAreNearlyFullAndItSaysSo` and `RoomTest`. No test fills a disk.

@@ -139,7 +139,7 @@ Each file is checked against its own checksums as it is sent. Pins go when the b
 | a chunk or a list is damaged, missing or unreadable | fetches another replica's copy. If it gets none, it follows and votes but neither leads nor serves, and `status` says so. So a group halts if no replica has the file. `accept-loss` then puts a note in its place, once both other replicas have answered that they lack it, and moves what is left of it to `lost/`. It checks every chunk's length at a start, and one chunk's content every 10 s, with the lists above it. Retention waits for a list that it needs |
 | a file of a shelf is damaged, missing or unreadable | fetches another replica's copy before it starts, and starts again if it finds one while it runs. It checks all at a start, and one every 10 s. If both others have moved on to newer files, it sets everything aside and rejoins empty. Otherwise it waits, and logs why |
 | less is free than `min_free_disk_mib`, which is 256 | hands the lead to a replica with room. Unless the leader and a follower that answers both have room, a journal refuses new events for now, though epochs can still be ended; monitoring and purging go on |
-| a partition's leader, or every follower that answers, has under 64 MiB free | its hub takes no more records, so verdicts wait. It still leads and serves |
+| a partition's leader, or every follower that answers, has under 24 MiB free | its hub takes no more records, so verdicts wait. It still leads and serves. Between that and the reserve, it [takes them slowly](../bugs/journals-and-the-log-waited-for-each-other.md) |
 | a follower has under 16 MiB free | it is sent no entries, and stays up. It catches up when there is room, or from a snapshot once the leader has trimmed its log |
 | a term is slow to be written | waits, and meanwhile neither votes nor follows |
 | a write or a sync fails, of an entry or of a term | stops, and starts again through the gate once the disk works and has 4 MiB free. Every start writes the log's open file anew, since a second sync would skip what the first failed to write |

@@ -210,6 +210,19 @@ class CatchingUpTest {
     assertThat(cluster.at(2).whyTorn()).isEmpty();
   }
 
+  @Test
+  void verdictsThatAreNotYetSealedCountTowardsTheRetentionOfADiskThatIsShort() {
+    start(Partitions.cluster(root), it -> keeping(5).apply(it).withReserveBytes(Long.MAX_VALUE));
+    long sealed = end;
+    assertThat(cluster.at(0).first()).isLessThan(sealed - 1);
+
+    // These are too few for a cut, and more than the retention.
+    logUpTo(cluster, sealed + 500);
+
+    await("only the newest chunk stays", () -> cluster.at(0).first() == sealed - 1);
+    assertHolds(cluster.at(0), sealed - 1, sealed + 500);
+  }
+
   private static UnaryOperator<Settings> keeping(int chunks) {
     return settings -> settings.withRetention(0, (long) chunks * CHUNK_BYTES);
   }

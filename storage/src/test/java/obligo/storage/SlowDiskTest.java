@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,6 +60,37 @@ class SlowDiskTest {
     }
   }
 
+  /** Each rests for 100 s once it has handed over, which is longer than the test waits. */
+  @Test
+  void soDoesOneThatRestsThoughBothItsFollowersRestToo(@TempDir Path root) throws Exception {
+    try (var cluster = start(root, it -> withElectionTimeout(it, Duration.ofSeconds(1)))) {
+      cluster.slowSyncMs = 400;
+      Set<Integer> resting = new HashSet<>();
+      for (boolean allRested = false; !allRested; ) {
+        allRested = resting.size() == 3;
+        int leader = cluster.leader();
+        cluster.slowDisks.add(leader);
+        feedUntil(cluster, "seat " + leader + " hands over", () -> cluster.leader() != leader);
+        cluster.slowDisks.clear();
+        resting.add(leader);
+      }
+
+      assertHolds(cluster, cluster.leader(), epochs.get() - 1, epochs.get());
+    }
+  }
+
+  private static Settings withElectionTimeout(Settings usual, Duration timeout) {
+    return new Settings(
+        usual.process(),
+        usual.directory(),
+        usual.journalEpochs(),
+        usual.verdictBytes(),
+        usual.verdictExpiry(),
+        usual.reserveBytes(),
+        timeout,
+        usual.segmentBytes());
+  }
+
   /** A commit needs one of the slow disks, whoever leads. */
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
@@ -74,7 +108,13 @@ class SlowDiskTest {
   }
 
   private Cluster<Journal> start(Path root) throws Exception {
-    var cluster = Journals.cluster(root, 3).startAll();
+    return start(root, settings -> settings);
+  }
+
+  private Cluster<Journal> start(Path root, UnaryOperator<Settings> tuning) throws Exception {
+    var cluster = Journals.cluster(root, 3);
+    cluster.tuning = tuning;
+    cluster.startAll();
     await("seat 0 leads", () -> cluster.termLed(0) > 0);
     feedUntil(
         cluster,

@@ -14,10 +14,16 @@ public interface Partition {
 
   /**
    * How many bytes of commands the state machine applies in about a second, at its present pace.
-   * That is no measure of how long a command takes to be committed.
+   * That is no measure of how long a command takes to be committed. It is less where their verdicts
+   * could fill the disk.
    */
   default long bytesASecond() {
     return Long.MAX_VALUE;
+  }
+
+  /** A count that grows by the bytes which each command's verdicts take on a disk. */
+  default long archivedBytes() {
+    return 0;
   }
 
   /** Whether more commands would use up a disk's reserve, whichever two replicas saved them. */

@@ -40,6 +40,8 @@ public final class VerdictLogServer {
     void leased(int owner, int replica, long fencingToken);
   }
 
+  private record Waiting(ByteWriter bytes, boolean isRecords) {}
+
   /** The least time between commands. To wait so long for each could cost a busy hub a step. */
   private static final int GATHER_MS = 12;
 
@@ -63,6 +65,16 @@ public final class VerdictLogServer {
   private static final long LEAST_ROOM_BYTES = 4 << 20;
 
   private static final long MOST_ROOM_BYTES = 16 << 20;
+
+  /**
+   * Only logged verdicts let journals be trimmed, which may share the disks. So records may use up
+   * nearly all of the reserve, but so slowly that they can be stopped in time. Their verdicts count
+   * too, since those can be many times as large.
+   */
+  private static final int BYTES_A_SECOND_ON_THE_RESERVE = 2 << 20;
+
+  /** That pace makes up for a step that comes so late. */
+  private static final int PACE_SLACK_MS = 100;
 
   private static final String OUT_OF_DISK =
       "its disks are nearly full, so verdicts wait. Make room, or lower verdict_retention_mib";
@@ -102,8 +114,10 @@ public final class VerdictLogServer {
   /** By owner: until when it wants its acknowledgements at once. */
   private final Map<Integer, Long> promptUntilMs = new HashMap<>();
 
-  private final Queue<ByteWriter> backlog = new ArrayDeque<>();
+  private final Queue<Waiting> backlog = new ArrayDeque<>();
   private long backlogBytes;
+  private long archivedBytes;
+  private double pacedUntilMs = Long.MIN_VALUE;
 
   private final ByteWriter command = new ByteWriter();
   private long dueMs = Long.MIN_VALUE;
@@ -134,6 +148,7 @@ public final class VerdictLogServer {
     this.layout = layout;
     this.partition = partition;
     this.log = log;
+    archivedBytes = log.archivedBytes();
     this.listener = listener;
     distributor = new VersionDistributor(versions, listener);
     control = new ControlSession(partition, epochMs, link, versions, this::proposeAtOnce);
@@ -272,7 +287,10 @@ public final class VerdictLogServer {
     }
     hasALeaseGotOn = false;
     long auditMs = hasBegun ? audit.step(nowMs) : Long.MAX_VALUE;
-    return LongStream.of(distributor.step(nowMs), auditMs, controlMs, historyMs, dueMs, expectAtMs)
+    long paceMs =
+        backlog.isEmpty() || pacedUntilMs <= nowMs ? Long.MAX_VALUE : (long) pacedUntilMs + 1;
+    return LongStream.of(
+            distributor.step(nowMs), auditMs, controlMs, historyMs, dueMs, expectAtMs, paceMs)
         .min()
         .orElseThrow();
   }
@@ -302,16 +320,16 @@ public final class VerdictLogServer {
   }
 
   private boolean hasRoom() {
-    return uncommittedBytes + backlogBytes <= roomBytes;
+    return uncommittedBytes + backlogBytes <= (log.isShortOfDisk() ? LEAST_ROOM_BYTES : roomBytes);
   }
 
   private void enqueue(Envelope envelope) {
-    if (backlog.isEmpty() && logWantsMore()) {
+    if (backlog.isEmpty() && !log.isShortOfDisk() && logWantsMore()) {
       gather(envelope);
     } else {
       var bytes = new ByteWriter();
       envelope.write(bytes);
-      backlog.add(bytes);
+      backlog.add(new Waiting(bytes, envelope.message() instanceof Message.Segment));
       backlogBytes += bytes.size();
     }
   }
@@ -321,11 +339,26 @@ public final class VerdictLogServer {
   }
 
   private void feedTheLog() {
-    while (!backlog.isEmpty() && logWantsMore()) {
-      ByteWriter next = backlog.remove();
-      backlogBytes -= next.size();
-      command.writeRaw(next);
-      noteGathered();
+    long archived = log.archivedBytes();
+    pace(archived - archivedBytes);
+    archivedBytes = archived;
+    while (!backlog.isEmpty() && lastMs >= pacedUntilMs && logWantsMore()) {
+      Waiting next = backlog.remove();
+      backlogBytes -= next.bytes().size();
+      // Their owner sends them again, and what is behind them need not wait for room.
+      if (!(next.isRecords() && log.isOutOfDisk())) {
+        pace(next.bytes().size());
+        command.writeRaw(next.bytes());
+        noteGathered();
+      }
+    }
+  }
+
+  private void pace(long bytes) {
+    if (bytes > 0 && log.isShortOfDisk()) {
+      pacedUntilMs =
+          Math.max(pacedUntilMs, (double) (lastMs - PACE_SLACK_MS))
+              + 1000.0 * bytes / BYTES_A_SECOND_ON_THE_RESERVE;
     }
   }
 

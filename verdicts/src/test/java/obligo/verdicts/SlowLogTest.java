@@ -2,7 +2,6 @@ package obligo.verdicts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,10 +23,10 @@ class SlowLogTest {
   }
 
   private long proposedBytes;
+  private boolean isShort;
+  private boolean isFull;
 
-  @Test
-  void recordsWaitWhileItsDisksAreNearlyFullAndItSaysSo() {
-    var isFull = new AtomicBoolean(true);
+  private VerdictLogServer serverOnSmallDisks() {
     var partition =
         new Partition() {
           @Override
@@ -36,12 +35,53 @@ class SlowLogTest {
           }
 
           @Override
+          public long archivedBytes() {
+            return 3 * proposedBytes;
+          }
+
+          @Override
+          public boolean isShortOfDisk() {
+            return isShort;
+          }
+
+          @Override
           public boolean isOutOfDisk() {
-            return isFull.get();
+            return isFull;
           }
         };
-    var server =
-        new VerdictLogServer(Samples.LAYOUT, 0, 100, 0, partition, Log.GENEROUS, new Deaf());
+    return new VerdictLogServer(Samples.LAYOUT, 0, 100, 0, partition, Log.GENEROUS, new Deaf());
+  }
+
+  @Test
+  void recordsUseTheReserveSlowlyAndThoseThatWaitDoNotUseTheLastOfIt() {
+    isShort = true;
+    var server = serverOnSmallDisks();
+    for (long offset = 0; offset < 3 << 20; offset += SEGMENT_BYTES) {
+      var segment = new Message.Segment(1, offset, false, 0, new byte[SEGMENT_BYTES]);
+      server.receive(0, 0, segment.toBytes(), 0);
+    }
+
+    long nowMs = 0;
+    while (nowMs < 1000) {
+      nowMs = server.step(nowMs);
+    }
+    assertThat(proposedBytes / SEGMENT_BYTES)
+        .as("with their verdicts, in the first second")
+        .isEqualTo(3);
+
+    isFull = true;
+    long before = proposedBytes;
+    server.receive(0, 0, new Message.Superseded(1, 2).toBytes(), nowMs);
+    while (nowMs < 3000) {
+      nowMs = server.step(nowMs);
+    }
+    assertThat(proposedBytes - before).as("what came after the records").isBetween(1L, 1000L);
+  }
+
+  @Test
+  void recordsWaitWhileItsDisksAreNearlyFullAndItSaysSo() {
+    isFull = true;
+    var server = serverOnSmallDisks();
     byte[] record = new Message.Segment(1, 0, false, 0, new byte[SEGMENT_BYTES]).toBytes();
 
     server.receive(0, 0, record, 0);
@@ -49,7 +89,7 @@ class SlowLogTest {
     assertThat(proposedBytes).as("its own commands alone").isBetween(1L, 1000L);
     assertThat(server.whyWaiting(100).orElse("")).contains("nearly full");
 
-    isFull.set(false);
+    isFull = false;
     server.receive(0, 0, record, 200);
     server.step(300);
     assertThat(proposedBytes).isGreaterThan(SEGMENT_BYTES);

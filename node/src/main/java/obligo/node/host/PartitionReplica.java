@@ -138,6 +138,11 @@ public final class PartitionReplica extends Replica {
       }
 
       @Override
+      public long archivedBytes() {
+        return proposer.archivedBytes();
+      }
+
+      @Override
       public boolean isShortOfDisk() {
         return log.isShortOfDisk();
       }

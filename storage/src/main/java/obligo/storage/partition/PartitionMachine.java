@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteRope;
@@ -66,6 +67,7 @@ final class PartitionMachine implements Machine {
   private final DeclaredEpochs declared = new DeclaredEpochs();
   private final Pace pace = new Pace();
   private volatile long lossCut;
+  private final AtomicLong archivedBytes = new AtomicLong();
   private long snapshotIndex;
   private long commandBytes;
   private long shelfBytesAtTheCut;
@@ -177,6 +179,10 @@ final class PartitionMachine implements Machine {
     return pace.bytesASecond();
   }
 
+  long archivedBytes() {
+    return archivedBytes.get();
+  }
+
   Archive archive() {
     return archive;
   }
@@ -257,6 +263,7 @@ final class PartitionMachine implements Machine {
     VerdictBlock full = block.build();
     output.add(full);
     archive.append(full, leader);
+    archivedBytes.addAndGet(full.bytes().length);
   }
 
   /** After a restart nobody leads until all the log since the snapshot has been applied again. */
@@ -293,6 +300,11 @@ final class PartitionMachine implements Machine {
   @Override
   public Optional<Cut> dueCut() {
     return Optional.ofNullable(due.getAndSet(null));
+  }
+
+  @Override
+  public long unsealedBytes() {
+    return archive.unsealedBytes();
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import obligo.formats.ByteWriter;
 import obligo.storage.raft.LeaderTerm;
 import obligo.verdicts.Partition;
@@ -22,7 +23,11 @@ final class Proposer implements Partition {
   private static final long MAX_PENDING_BYTES = 64 << 20;
   private static final int PROPOSAL_OVERHEAD_BYTES = 64;
 
+  /** An event with ten broken rules is sent once, and archived ten times. */
+  private static final int FREE_BYTES_FOR_EACH_PROPOSED = 128;
+
   private final LeaderTerm leaderTerm;
+  private final LongSupplier freeBytes;
   private final ScheduledExecutorService writer;
   private final PartitionMachine machine;
 
@@ -37,7 +42,12 @@ final class Proposer implements Partition {
   private long submittedNanos = System.nanoTime() - BETWEEN_ENTRIES.toNanos();
   private long pendingBytes;
 
-  Proposer(LeaderTerm leaderTerm, ScheduledExecutorService writer, PartitionMachine machine) {
+  Proposer(
+      LeaderTerm leaderTerm,
+      ScheduledExecutorService writer,
+      PartitionMachine machine,
+      LongSupplier freeBytes) {
+    this.freeBytes = freeBytes;
     this.machine = machine;
     this.logged = machine.confirmedChecksum();
     this.leaderTerm = leaderTerm;
@@ -58,7 +68,12 @@ final class Proposer implements Partition {
 
   @Override
   public long bytesASecond() {
-    return machine.bytesASecond();
+    return Math.min(machine.bytesASecond(), freeBytes.getAsLong() / FREE_BYTES_FOR_EACH_PROPOSED);
+  }
+
+  @Override
+  public long archivedBytes() {
+    return machine.archivedBytes();
   }
 
   private synchronized boolean gather(byte[] command, Consumer<byte[]> onReply) {

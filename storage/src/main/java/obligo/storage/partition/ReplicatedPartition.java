@@ -81,7 +81,12 @@ public final class ReplicatedPartition implements LogPartition, Machine.Factory 
       if (leaderTerm.isEmpty()) {
         return (_, _) -> {};
       }
-      proposer = new Proposer(leaderTerm.get(), replica.writer(), Objects.requireNonNull(machine));
+      proposer =
+          new Proposer(
+              leaderTerm.get(),
+              replica.writer(),
+              Objects.requireNonNull(machine),
+              replica.supervisor()::freeBytes);
       proposer.confirmSoon();
     }
     return proposer;

@@ -32,6 +32,11 @@ public interface Machine extends AutoCloseable {
   /** The cut that has become due since the last call, if any. Called from another thread. */
   Optional<Cut> dueCut();
 
+  /** How many bytes of verdicts it has that no cut has sealed yet. Called from another thread. */
+  default long unsealedBytes() {
+    return 0;
+  }
+
   /** False while it lacks something that the log cannot give it. It then follows, and no more. */
   default boolean isWhole() {
     return true;

@@ -58,6 +58,7 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
   private final AtomicBoolean isSnapshotWanted = new AtomicBoolean();
   private final Hold trimming = new Hold();
   private volatile @Nullable Member member;
+  private volatile long freeBytes = Long.MAX_VALUE;
   private volatile Room room = Room.AMPLE;
   private volatile boolean isSnapshotDamaged;
   private volatile boolean isLeaving;
@@ -173,6 +174,11 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
     return heldPledges;
   }
 
+  /** As of the last round. */
+  public long freeBytes() {
+    return freeBytes;
+  }
+
   Room room() {
     return room;
   }
@@ -222,7 +228,7 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
 
   private void stepDownIfStuck(Member running) {
     try {
-      succession.stepDownIfStuck(running);
+      succession.stepDownIfStuck(running, slowSync.get().isPresent());
     } catch (IOException e) {
       LOG.debug("{} could not step down", peers, e);
     } catch (RuntimeException e) {
@@ -261,7 +267,7 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
   }
 
   private Member create(Members members, RecoveryBarrier barrier) throws IOException {
-    disk.makeRoomToStart(this::retained);
+    disk.makeRoomToStart(catalog -> retained(catalog, 0));
     Snapshot snapshot = badSectors.recover();
     if (!shelfMender.mendAll()) {
       snapshot = disk.recoverWithoutSnapshot();
@@ -313,7 +319,8 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
   }
 
   private void measureRoom() {
-    room = roomWith(0);
+    freeBytes = disk.freeBytes();
+    room = Room.of(freeBytes, settings.reserveBytes());
   }
 
   Room roomWith(long moreBytes) {
@@ -356,13 +363,15 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
     running.wholeLog().sealIfLong(running.applied().getIndex());
     if (!isRoomy()) {
       // A retention is otherwise applied with a cut, for which no more entries may come.
-      disk.dropBefore(retained(disk.snapshot().catalog()).first());
+      disk.dropBefore(
+          retained(disk.snapshot().catalog(), running.machine().unsealedBytes()).first());
     }
   }
 
-  private Catalog retained(Catalog catalog) {
+  /** The verdicts that have come since the catalog count towards the retention. */
+  private Catalog retained(Catalog catalog, long newerBytes) {
     return catalog.retaining(
-        settings.verdictBytes(), settings.verdictExpiry().instant(), disk, this);
+        settings.verdictBytes() - newerBytes, settings.verdictExpiry().instant(), disk, this);
   }
 
   /** Damage to an entry that the snapshot replaces must not keep it from being saved. */

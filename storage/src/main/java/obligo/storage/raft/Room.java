@@ -14,7 +14,7 @@ enum Room {
   /** Little more than a replica needs in order to start. A follower is sent no entries. */
   NONE;
 
-  private static final long SCARCE_BYTES = 64 << 20;
+  private static final long SCARCE_BYTES = 24 << 20;
   private static final long LAST_BYTES = 16 << 20;
 
   static Room of(long freeBytes, long reserveBytes) {

@@ -45,6 +45,7 @@ final class Succession {
   private final Stall stall = new Stall(System.nanoTime());
   private final LeaderStrain strain;
   private final DiskLag diskLag;
+  private final Rest fromTheLastResort;
   private final AtomicBoolean isHandingOverForItsDisk = new AtomicBoolean();
   private final AtomicLong appliedByAFollower = new AtomicLong(-1);
   private CompletableFuture<?> askingWhatIsApplied = CompletableFuture.completedFuture(null);
@@ -55,6 +56,7 @@ final class Succession {
   Succession(Peers peers, Duration electionTimeout) {
     this.peers = peers;
     this.strain = new LeaderStrain(electionTimeout, System.nanoTime());
+    this.fromTheLastResort = new Rest(electionTimeout, System.nanoTime());
     this.diskLag =
         new DiskLag(electionTimeout.dividedBy(ReplicaSupervisor.ROUNDS_IN_ELECTION_TIMEOUT));
     this.steadyNanos = STEADY_IN_ELECTION_TIMEOUTS * electionTimeout.toNanos();
@@ -63,7 +65,7 @@ final class Succession {
   }
 
   /** It touches no file, and has a thread to itself, so it goes on while the disk hangs. */
-  void stepDownIfStuck(Member member) throws IOException {
+  void stepDownIfStuck(Member member, boolean isDiskSlow) throws IOException {
     Optional<LeaderTerm> leaderTerm = member.leaderTerm();
     member
         .timeout()
@@ -81,14 +83,18 @@ final class Succession {
       member.handOver(OptionalInt.empty());
     } else if (diskLag.review(member.races()) && !isHandingOverForItsDisk.getAndSet(true)) {
       // A handover may itself wait for that disk.
-      Replica.threads("handover", peers).newThread(() -> handOverForItsDisk(member)).start();
+      Replica.threads("handover", peers)
+          .newThread(() -> handOverForItsDisk(member, isDiskSlow))
+          .start();
     }
   }
 
   /** One that rests has tried this before, and so does not pass the lead round for ever. */
-  private void handOverForItsDisk(Member member) {
+  private void handOverForItsDisk(Member member, boolean isDiskSlow) {
     try {
-      if (strain.isResting(System.nanoTime()) ? handToAWarmOne(member) : handToAnyFit(member)) {
+      if (strain.isResting(System.nanoTime())
+          ? handToAWarmOne(member) || (isDiskSlow && handOverAsALastResort(member))
+          : handToAnyFit(member)) {
         LOG.warn("{} saved far more slowly than both its followers", peers);
         strain.noteHandedOver(System.nanoTime());
         peers.detector().setSpared(true);
@@ -98,6 +104,15 @@ final class Succession {
     } finally {
       isHandingOverForItsDisk.set(false);
     }
+  }
+
+  /** The heir may rest too. So this is done once, and then not for a time that doubles. */
+  private boolean handOverAsALastResort(Member member) {
+    boolean handsOver = !fromTheLastResort.lasts(System.nanoTime()) && handToAny(member, _ -> true);
+    if (handsOver) {
+      fromTheLastResort.begin(System.nanoTime());
+    }
+    return handsOver;
   }
 
   void review(Member member, boolean fitToLead, boolean isDiskSlow) {
