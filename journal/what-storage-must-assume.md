@@ -30,7 +30,7 @@ Let an instance be decidable from the saved events, and let all three copies of 
 2. It was not yet logged.
 
 Nothing that is left differs. To log it repeats a verdict in the first run, and not to log it leaves one missing in the second. So exactly one verdict (V4, V5) cannot be kept. `accept-loss` chooses to leave some out, below a cut.
-The cut must lie above all that may have been judged. If the control log and the journals are lost too, nothing is left that bounds this. A ledger that sends an epoch then is either repeating one that was judged, or sending a backlog that was not, and any cut is wrong for one of them.
+The cut must lie above all that may have been judged. If the control log and the journals are lost too, [another partition stands in for them](bugs/k28-a-cut-from-another-partition.md). With none left, nothing bounds this. A ledger that sends an epoch then is either repeating one that was judged, or sending a backlog that was not, and any cut is wrong for one of them.
 
 **Not the least.** Three things are given up.
 

@@ -33,11 +33,23 @@ The [limit](../bookmarks.md) was that it counts twice. No count or sum does so: 
 **No second reading can mend it.** The lost journal sealed its last judged epoch either before it read the straggler or after. Only that journal and that partition knew which, so all that is left is the same in both runs. The marked test and `aLateMessageBeyondWhatMustHaveBeenReadIsSaved` are those two runs, and demand opposite things of a straggler. Two ways to make the first reading unambiguous [were built, and failed](a-lost-site-passed-over-unread-messages.md#a-straggler-then-counted-twice).
 A third copy of the bookmark, in the control log, would only move the case to the loss of three replica sets, and each straggler's seal would wait for it. It is not built. Both verdicts are true, and the log has only one of them.
 
+**An attempt in the engine, which failed.** `accept-loss` gives up the verdicts below its cut, so [the patch](k15-no-instance-below-the-cut.patch) retracts each instance of a possible repeat whose own epoch lies below it. The event is still saved, and still counts for other instances. It needs no new format. `StragglerAfterALossTest` runs both cases through a lost partition:
+
+| the late sale | right | today | with the patch |
+| --- | --- | --- | --- |
+| was judged, and `met` | no more verdicts | `met` again | none |
+| was never read, and is unpaid | `broken` | `broken` | **none** |
+
+The owner gets the same mark and cut in both, so it must repeat a true verdict or lose an alarm. The second case takes only a producer that sends its backlog after the loss. The first also needs the lost journal to have read beyond the cut and the lateness before an earlier seal. So the patch was not taken.
+
 ## K19: a sink takes two equal events for one
 
 After a restore, the topic has the verdict of an event that is lost, and the log has one of an event with the same declared fields and epoch. The sink leaves that one out. **It is open.** [The sink sees the same](sink-repeat-an-event-whose-index-moved.md#what-no-sink-can-tell) when one event has merely moved to another index, which is far commoner. To write it with `obligo.may-repeat` would repeat the alarm of every moved event. The marked test is `InstancesTest.anEqualEventWhoseTwinWasLostGetsItsOwnVerdict` (`lost-twin`).
 
 **With no `id`, no design can mend it.** After the restore a writer posts a record that equals one whose verdict the topic has. It is the same event, sent again, or its twin. Every process gets the same bytes in both runs, and the topic must get a verdict in only one.
 With an `id` that is no declared field, the two do differ at the source. Its digest would have to travel with each trigger through the journal, the pending set, the store and the log. That is not built, and to declare the id as a field does the same.
+`CoverageTest.afterARestoreAPostThatIsSentAgainIsSavedLikeAnEqualEventWithAnotherId` shows that the difference ends at the source: both runs save the same event with the same marks. So no change of the sink alone can mend even that case.
+
+**An attempt in the sink, which failed.** Only an HTTP source loses events in a restore, since a topic is read again. So [the patch](k19-write-what-may-be-a-twin.patch) pairs an HTTP source's verdicts only at the same index, and writes the others with `obligo.may-repeat`. The marked test then passed, and six other cases of `InstancesTest` failed. In five, an event that had only moved got a second verdict, and in one of those it was `undecided` after `met`. A twin that gets the lost event's index would still be left out. It was not taken.
 
 The other half of K19 is what `--without-later-rules` asks for. The backup's rules give `broken`, and a sink with `only` has written no verdict of that instance before.

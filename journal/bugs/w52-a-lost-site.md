@@ -58,3 +58,15 @@ That held in one run with ledgers that sent everything again, and in one with le
 
 A cluster of the first release has its partitions in one site until `./obligo move --spread-log` has [spread](../moving-replicas.md) them. With four or more partitions in one site, that can need a machine in a fourth or fifth site.
 Seats that can move between processes would end that. They were not built.
+
+**No move of whole processes can do it.** If four partitions share four processes, any two of those hold a partition together. Three sites put two of them in one.
+
+**An attempt, which failed.** [The patch](w52-spread-as-far-as-it-goes.patch) refuses no more, and looks for the placement with the fewest groups that have two seats in a site. The marked test then passes, since it asks only for no refusal. But a test of the result fails:
+
+| sites before and after | partitions, and processes, of a site | groups that a lost site can still take |
+| --- | --- | --- |
+| 1, then 3 | 4 | 2 of 5 |
+| 1, then 3 | 8 | 2 of 9 |
+| 4, then 4 | 5 | at least 4 of 21, and one keeps all its seats in one site. The search took 71 s |
+
+So the command would succeed and leave the loss possible, where the refusal names what ends it. It was not taken.

@@ -41,12 +41,28 @@ public record LossAcceptance(
    * has outlived the loss. Any other may have gone back together with the control log.
    */
   static ControlRecord after(
-      Reopened reopened, PartitionReport report, boolean hasHalted, ControlState state) {
+      Reopened reopened, PartitionReport report, LatestReports reports, ControlState state) {
     int partition = report.partition();
     PartitionStanding standing = report.standing();
-    return !hasHalted && state.accountOf(partition).isBehind(standing)
+    return !reports.hasHalted(partition) && state.accountOf(partition).isBehind(standing)
         ? new Inherited(partition, standing.limit(), standing.grant(), standing.cut())
-        : cutAt(Math.max(reopened.present(), standing.limit()), partition, reopened.stamp(), state);
+        : cutAt(
+            Math.max(reached(reopened, reports), standing.limit()),
+            partition,
+            reopened.stamp(),
+            state);
+  }
+
+  /**
+   * How far the nodes had come. A partition that has logged more than any of them admits to shows
+   * that their journals have gone back too. Its grant then stands in for those that are lost.
+   */
+  private static long reached(Reopened reopened, LatestReports reports) {
+    return reports.all().stream()
+        .map(PartitionReport::standing)
+        .filter(it -> it.furthest() > reopened.present())
+        .mapToLong(PartitionStanding::limit)
+        .reduce(reopened.present(), Math::max);
   }
 
   private static LossAccepted cutAt(long atLeast, int partition, long stamp, ControlState state) {

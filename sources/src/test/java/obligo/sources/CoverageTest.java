@@ -142,6 +142,28 @@ class CoverageTest {
         .containsExactly(true, false);
   }
 
+  /** So no sink can tell them apart. See journal/bugs/k13-k15-k19-repeats-after-a-loss.md. */
+  @Test
+  void afterARestoreAPostThatIsSentAgainIsSavedLikeAnEqualEventWithAnotherId() {
+    assertThat(savedAfterARestore("lost")).hasSize(1).isEqualTo(savedAfterARestore("its twin"));
+  }
+
+  private static List<DelayedEvent> savedAfterARestore(String id) {
+    var node = new TestNode("'time': '/ts', 'unit': 'ms', 'id': ['/id'], " + NAMED);
+    node.runUntil(20_000);
+    node.restoreAfter(5_000);
+    node.runUntil(60_000);
+    node.post("a", withId("on time", sale(1, 60_000)));
+    node.runUntil(80_000);
+    assertThat(node.post("a", withId(id, sale(2, 19_000))).late()).isEqualTo(1);
+    assertThat(node.stepToClose()).isFalse();
+    return node.batches.stream().flatMap(it -> it.delayed().stream()).toList();
+  }
+
+  private static String withId(String id, String record) {
+    return record.replace("{", "{'id': '" + id + "', ");
+  }
+
   @Test
   void byArrivalSoMayAllThatComeBeforeTheOperatorEndsTheLoss() {
     var node = new TestNode(ARRIVAL);

@@ -21,6 +21,7 @@ import obligo.testbed.simulator.RestorableCluster.Logged;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log is lost after its nodes' journals have been trimmed, and an operator accepts that. */
 class AcceptedLossTest {
@@ -157,6 +158,63 @@ class AcceptedLossTest {
     assertThat(cluster.verdicts("kept", 0, 0, 10))
         .as("that was open at the loss")
         .containsExactly(MET);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void noEpochIsJudgedTwiceIfOnlyAnotherPartitionKnowsHowFarTheNodesHadCome(int partition) {
+    IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(6_000));
+    cluster.trade(20);
+    byte[] control = cluster.virtual.control().copy();
+    Copy copy = cluster.copy(partition);
+    cluster.trade(1_200);
+    long present = cluster.epoch();
+    assertThat(cluster.verdicts("paid", partition, 1_210, 1_211)).hasSize(1);
+
+    cluster.virtual.control().restoreBeforeAWitness(control);
+    loseAndAcceptAt(20, copy);
+    cluster.trade(1_000);
+
+    assertThat(cluster.verdicts("paid", partition, 20, present)).as("logged again").isEmpty();
+    assertGoesOnFrom(present + 600, partition, MET);
+    assertGoesOnFrom(0, 1 - partition, MET);
+  }
+
+  @Test
+  void aPartitionWhoseNodesHaveClosedPutsNoCutOutOfReach() {
+    cluster.trade(20);
+    byte[] control = cluster.virtual.control().copy();
+    Copy copy = cluster.copy(0);
+    cluster.trade(1_100);
+    cluster.retire(1);
+    cluster.trade(100);
+    long present = cluster.epoch();
+
+    cluster.virtual.control().restoreBeforeAWitness(control);
+    loseAndAcceptAt(20, copy);
+    cluster.trade(700);
+
+    assertThat(cluster.verdicts("paid", 0, present + 600, present + 690)).hasSize(90);
+  }
+
+  @ParameterizedTest(name = "its node has closed: {0}")
+  @ValueSource(booleans = {false, true})
+  void anotherPartitionMovesNoCutWhileTheJournalsAreSound(boolean hasClosed) {
+    cluster.trade(20);
+    byte[] control = cluster.virtual.control().copy();
+    Copy copy = cluster.copy(0);
+    cluster.trade(1_100);
+    if (hasClosed) {
+      cluster.retire(1);
+    }
+    cluster.trade(100);
+    long present = cluster.epoch();
+
+    cluster.virtual.control().restoreBeforeAWitness(control);
+    loseAndAccept(copy);
+    cluster.trade(100);
+
+    assertThat(cluster.verdicts("paid", 0, present, present + 90)).hasSize(90).containsOnly(MET);
   }
 
   @Test
