@@ -8,6 +8,8 @@
 
 **Fix.** If the probe finds its disk slow too, it hands over to any fit follower. It does that once, and then not for a minute, which doubles up to 16.
 
+In the same run the lead now moved after about five seconds.
+
 **What is left.** A third slow spell of one disk within that time keeps the lead, if both followers still rest.
 
 **Cost.** If leading itself makes each disk slow, the lead goes round once more.
