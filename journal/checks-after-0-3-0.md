@@ -15,6 +15,11 @@ Each run had a fresh seed and four cores. The runs that [the last check](the-las
 | `8652565d` | `restore-partition`, `crash-keyed`, `depose`, `datagrams`, `closing`, `absence`, `log-outage`, `disk-posts`, `crash-posts`, `kafka-mapped`, `backup-old`, `links`, `lulls-random`, `jabs-lanes` |
 | `7557f6a6` | `amend-mapped`, `flap`, `loss`, `amend`, `hubs`, `machine`, and `takeover`, which may still have had the build before |
 | `a9c4c0cd` | `quick`, with the earlier seed 626643 and eight cores |
+| `c0e0b436` | `far-sites`, `restore-log`, `restore-log-rules`, `log-outage-local`, `busy-restart`, `cut-source`, `storm-counts`, `jabs-counts`, `partition-counts` |
+| `31029fa8` | `amend-rivals` |
+| `5ff39300` | `amnesia`, `pause-counts`, `loss-blackout`, `restore-log-closed` |
+| `72077c47` | `replace-running`, `loss-gap-counts`, `closing-counts` |
+| `fd1d7612` | `crash`, `pause` |
 
 | run | build | seed | what failed | outcome |
 | --- | --- | --- | --- | --- |
@@ -25,6 +30,14 @@ Each run had a fresh seed and four cores. The runs that [the last check](the-las
 | `amend-mapped` | `8652565d` | 409522 | 5.6 s, after a settlement leader had been cut off | Not traced. The later run above had another seed |
 | `overload` | `7557f6a6` | 821709 | Searches were 34 s late while a ledger ran ahead | The seed held at `54446576`, which has a fix for ledgers that seal ahead |
 | `pause --sources keyed` | with the fix of K2 | 445494 | `recovers`. It had three cores that were shared, and posts timed out from the first | Not traced, and not repeated |
+| `storm-halts` | `c0e0b436` | 742577 | Ratis logged an error as a leader stepped down | Fixed, with a test that forces the race. The seed was not run again |
+| `crash-counts` | `c0e0b436` | 433762 | 6.4 s after all processes had been killed, with the cores 89% busy | Open. We infer that it is the cold start |
+| `crash-lanes` | `72077c47` | 252743 | 6.1 and 9.8 s after such restarts, with the cores 81 and 99% busy | Open, likewise. It was not compared with an earlier build |
+| `storm` | `fd1d7612` | 495466 | 12 s at the cold start, on full cores, beside a full run of the tests | Open, likewise |
+| `starve` | with the new rules for leads | 497039, of the last check | 5.3 s at the cold start | Open. No leader changed any more |
+| `amnesia` | with floors | 54410 | It was ended early, and was late at its cold start on three cores | The run above had another seed |
+
+With the new rules for leads, these earlier seeds held: `roll` 505154 and 697560, `starve` 869083, `disk` 255180 and `amend-mapped` 409522. The build before also passes the first, so that shows no fix. The last check's other seven failed runs were not repeated.
 
 The oracle takes an added state's `restatements_from` from the answer of `apply`, and does not bound it. So it cannot see a value that is too early or too late.
 

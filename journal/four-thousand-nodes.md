@@ -121,3 +121,4 @@ Two nodes on that machine, both of that partition, answered no `on epoch` rule a
 By reading: the control log's answers and the questions of `status` wait in one queue with packets, which holds up to 128 MiB, and a step was followed by at most 1,024 of them. With slow steps the queue then grows until all in it is stale, and what is sent again keeps it so.
 A monitor now takes from its queue for as long as its last step took. **That this was the cause is a guess.** It does not explain the two nodes, and the run has not been repeated.
 [Later work](a-starved-leader.md) found four other defects that would explain all of it.
+The run was [repeated after 0.3.0](faults-after-0-3-0.md#4000-nodes), and gave every verdict.
