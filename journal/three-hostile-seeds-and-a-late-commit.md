@@ -16,7 +16,7 @@ A hundred rules of `on epoch` read a node that answers, and one that is silent. 
 
 Six seeds that had failed then held. For the search below, a throwaway check also judged everything at every step, and threw if an instance that was passed over had a verdict. It never did.
 
-A rule gains nothing if it has no deadline, and little if it reads a state or whole events, which are still read from their start. A new step has all its instances judged again. We measured counted work, and no real process.
+A rule gains nothing if it has no deadline (`SilenceAtAHubTest`, marked **K135**), and little if it reads a state or whole events, which are still read from their start. A new step has all its instances judged again. We measured counted work, and no real process.
 
 ## A rule that was named for nothing
 

@@ -1,6 +1,6 @@
 # What piles up
 
-**The problem.** Three bugs in a row (H311 to H313) were of one kind: an event cost more for something that had piled up. Each was found by a tester on real processes, at a size that took minutes. We wanted the kind to show in seconds.
+**The problem.** Three bugs in a row (H311 to H313) were of one kind: an event cost more for something that had piled up. Each was found by a model on real processes, at a size that took minutes. We wanted the kind to show in seconds.
 
 **The benchmark.** `PileUp` has a load of 500 verdicts for each thing that can pile up. `PileUpTest` runs it beside 100 and 1,000 of them, and fails if the work, the bytes stored or the bytes sent grow by half. `PileUpBenchmark` prints those, with processor time and heap, at any size.
 It runs three nodes in virtual time, with stores in the heap. So it sees neither RocksDB's deleted rows, which `TableScannerTest` counts, nor work that nobody counts, except in its times.
