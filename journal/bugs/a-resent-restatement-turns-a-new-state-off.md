@@ -21,12 +21,28 @@ Sources need no mark, and so neither does the Python client, which posts only to
 | It names states, or a version of the rules | The Java client knows neither, and a version's number says nothing of what a program can send |
 | One that names nothing covers no added state | Every ledger that was prepared as the manual says would leave its added states unknown for good |
 | Go by the fingerprint of a binary request | That is made when the request is sent, and not when the restatement is written |
-| **It names or holds events, which matters only for a state that came with its events** | Chosen, and the only one that was built. An undeclared name is refused, so it cannot be claimed too early |
+| **It names or holds events** | Chosen, and the only one that was built. An undeclared name is refused, so it cannot be claimed too early |
 
 **Tests.** `ChangePromisesTest.aRefusedRestatementThatIsSentAgainDoesNotTurnANewStateOff`, which was marked, passes unchanged. `NewStatesTest.oneCoversAStateWithNewEventsOnlyIfItNamesOrHoldsThem` has the three kinds across a restart, and `AddedStateTest` has explanations.
 `aRestatementThatWasSavedAheadOfTheVersionDoesNotCount` had demanded that a bare restatement count for a state with new events, which is this bug. That one now names the event.
 
 **Cost.** Format level 14: two bytes for each restating batch. A restatement that names nothing, and has no key of such a state on, now leaves that state unknown where it was rightly off. No design avoids that, since its bytes are those of the resent one. What earlier releases saved is read as before.
 
-**What is left.** If the events were declared by an earlier change, a restatement is trusted as before. So ledgers must be prepared, and have saved what they wrote before that, when the state is added. That is so even if it says that it did not know them: `NewStatesTest.evenIfAnEarlierChangeDeclaredThem`, marked **two-changes**.
+## The events came with an earlier change (two-changes)
+
+**How it showed.** A model's test, `NewStatesTest.evenIfAnEarlierChangeDeclaredThem`: one change declares the events, and a second adds the state. A restatement that says that it knew neither event is saved after both, and gives a false `broken`.
+
+**Cause.** The fix above took every ledger to know all types that were declared before the state's own change. It also looked only at the `from` event, so a state with an old `from` and a new `to` was covered by any restatement, even with one change.
+
+**Fix.** A restatement covers an added state only if it knows both events. To know a type that came with the state, or later, stands for knowing `to`, so a batch that holds the `from` event of a single change counts as before.
+To check only those that state `knows` would leave the bug for every older ledger, and the journal does not record whether the number was stated.
+
+**Tests.** That test has lost its mark. `oneMustKnowBothEventsOfTheState` adds only the `to` event, with one change and with two.
+
+**Cost.** A ledger that names nothing now leaves such a state unknown, where it may have been rightly off. The changelog has the upgrade step. No format changes. Restatements of sources, and all that were saved before level 14, have no such number and are read as before.
+One that a build of level 14 saved before this fix is read by the new rule, so a key may be unknown where it was off. No release was such a build.
+
+## What is left
+
+A ledger may know both events and not yet be prepared for the state. What it writes then has the same bytes as a true restatement with no key on, so no test can demand another verdict. Ledgers must have saved it before the state is added.
 A batch that holds a new event is taken to have been written as a whole after its declaration.

@@ -12,13 +12,16 @@ import obligo.model.Batch;
  */
 public record StateStart(long epoch, long restatementsFrom, int earlierTypes) {
   /**
-   * Whether a saved restatement shows that each key is off that it has no event for. Writers are
-   * prepared for a state before it is added. But a ledger cannot send an event that is declared
-   * only with the state, and what it wrote earlier may be saved at any time.
+   * Whether a saved restatement shows that each key is off that it has no event for. A ledger
+   * cannot be prepared for a state before both its events are declared, and what it wrote earlier
+   * may be saved at any time.
    */
   public boolean isCoveredBy(Batch restatement, State state) {
     int known = restatement.marks().knownTypes();
+    boolean isWrittenAfterTheChange = known > earlierTypes;
+    boolean knowsItsEvents =
+        state.from().id() < known && (state.to().id() < known || isWrittenAfterTheChange);
     return restatement.epoch() >= restatementsFrom
-        && (known == Batch.Marks.UNSAID || state.from().id() < Math.max(earlierTypes, known));
+        && (known == Batch.Marks.UNSAID || knowsItsEvents);
   }
 }

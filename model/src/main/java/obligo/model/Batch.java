@@ -116,7 +116,7 @@ public record Batch(
 
   /**
    * The same, saying that its writer could send the first so many types of events when it wrote
-   * this restatement. Only then does it cover a state that was added together with its events.
+   * this restatement. Only then does it cover a state whose events were added to the cluster.
    */
   public Batch knowing(int types) {
     return new Batch(epoch, offset, events, end, through, restate, close, marks.knowing(types));

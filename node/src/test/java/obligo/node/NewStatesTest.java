@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import obligo.formats.Json;
-import obligo.golden.KnownBug;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Timetable;
 import org.junit.jupiter.api.Test;
@@ -107,7 +106,6 @@ class NewStatesTest {
 
   /** The ledger says that it wrote the restatement before the state's events were declared. */
   @Test
-  @KnownBug(value = "two-changes", fails = "actual: ..a broken.. to")
   void evenIfAnEarlierChangeDeclaredThem(@TempDir Path folder) throws IOException {
     try (var cluster = new LocalServers(folder, Settings.DEFAULT, "event ask()").startAll()) {
       var first = NewFieldsTest.post(cluster, 1, EVENTS, NODES, /* isDryRun= */ false);
@@ -123,6 +121,38 @@ class NewStatesTest {
 
       Await.until("it is judged", () -> !verdicts(cluster).isEmpty());
       assertThat(verdicts(cluster)).containsExactly("a undecided");
+    }
+  }
+
+  /** Only the event that turns the state off is new, in the same change or in an earlier one. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void oneMustKnowBothEventsOfTheState(int changes, @TempDir Path folder) throws IOException {
+    String before = "event ask() event up()";
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT, before).startAll()) {
+      if (changes == 2) {
+        var first = NewFieldsTest.post(cluster, 1, EVENTS, NODES, /* isDryRun= */ false);
+        assertThat(first.statusCode()).as(first.body()).isEqualTo(200);
+      }
+      var last = NewFieldsTest.post(cluster, changes, WITH_A_STATE, NODES, /* isDryRun= */ false);
+      long start = Json.parse(last.body()).get("start").integer();
+      for (String node : List.of("a", "b", "c")) {
+        save(cluster, "{'node':'%s','epoch':0,'through':%d}".formatted(node, start - 1));
+      }
+      String restatement = "{'node':'%s','epoch':%d,'restate':true%s}";
+      save(cluster, restatement.formatted("a", start, ""));
+      save(cluster, restatement.formatted("b", start, ",'knows':['up']"));
+      save(cluster, restatement.formatted("c", start, ",'knows':['up','down']"));
+
+      for (String node : List.of("a", "b", "c")) {
+        save(
+            cluster,
+            "{'node':'%s','epoch':%d,'events':[{'type':'ask'}]}".formatted(node, start + 1));
+      }
+
+      Await.until("all are judged", () -> verdicts(cluster).size() == 3);
+      assertThat(verdicts(cluster))
+          .containsExactlyInAnyOrder("a undecided", "b undecided", "c broken");
     }
   }
 
