@@ -83,6 +83,14 @@ final class FailureDetector {
     return last != null && last.isWarmAndHasRoom() && !own(0).isWarmAndHasRoom();
   }
 
+  /**
+   * Whether an election is still left to that seat. Ratis's own timer may run out meanwhile. The
+   * {@link ElectionTimer} waits at least as long.
+   */
+  boolean hasFirstChance(int seat, long silenceNanos) {
+    return silenceNanos < timeout.toNanos() * 7 / 4 && wouldLeadBetter(seat);
+  }
+
   /** See {@link Pulse#keepsUp}. */
   void keepsUpWhile(BooleanSupplier does) {
     keepsUp = does;

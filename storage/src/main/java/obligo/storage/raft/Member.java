@@ -195,7 +195,13 @@ public final class Member implements AutoCloseable {
         && !lacksAFile
         && !headStart.holdsBack(ballot.last(), System.nanoTime())
         && barrier.mayBack(ballot.term(), ballot.last(), ballot.preVote())
-        && !(ballot.preVote() && isLeaderMerelySlow());
+        && !(ballot.preVote() && (isLeaderMerelySlow() || waitsForABetterSeat()));
+  }
+
+  private boolean waitsForABetterSeat() {
+    return followed.seatIn(term()).stream()
+        .anyMatch(
+            leader -> peers.detector().hasFirstChance(peers.thirdSeat(leader), silenceNanos()));
   }
 
   boolean isLeaderMerelySlow() {
