@@ -19,7 +19,7 @@ Each run had a fresh seed and four cores. The runs that [the last check](the-las
 | `31029fa8` | `amend-rivals` |
 | `5ff39300` | `amnesia`, `pause-counts`, `loss-blackout`, `restore-log-closed` |
 | `72077c47` | `replace-running`, `loss-gap-counts`, `closing-counts` |
-| `fd1d7612` | `crash`, `pause` |
+| `fd1d7612` | `crash`, `pause`, `storm-posts`, `amnesia` |
 
 | run | build | seed | what failed | outcome |
 | --- | --- | --- | --- | --- |
@@ -34,6 +34,7 @@ Each run had a fresh seed and four cores. The runs that [the last check](the-las
 | `crash-counts` | `c0e0b436` | 433762 | 6.4 s after all processes had been killed, with the cores 89% busy | Open. We infer that it is the cold start |
 | `crash-lanes` | `72077c47` | 252743 | 6.1 and 9.8 s after such restarts, with the cores 81 and 99% busy | Open, likewise. It was not compared with an earlier build |
 | `storm` | `fd1d7612` | 495466 | 12 s at the cold start, on full cores, beside a full run of the tests | Open, likewise |
+| `pause-keyed` | `fd1d7612` | 324576 | 7 s after a source's leader was paused | [Known](bugs/a-failover-and-its-hold-take-over-five-seconds.md), and open |
 | `starve` | with the new rules for leads | 497039, of the last check | 5.3 s at the cold start | Open. No leader changed any more |
 | `amnesia` | with floors | 54410 | It was ended early, and was late at its cold start on three cores | The run above had another seed |
 

@@ -16,3 +16,12 @@ At `9c80cfb8`, 4 of the 24 `hostile` seeds from 10,000,000,200 failed. All four 
 Of the 24 `loaded` seeds from 1,000, ten failed: eight did not end, and two lacked verdicts. [Those verdicts are only late](the-new-core-under-load-and-loss.md#the-24-seeds-from-1000), as at `c0e0b436`, and all 24 pass once the slow ones have the usual thresholds.
 
 **Tests.** `CrossedTest` has 76231125 and 76117375, which pass, and 76231875 with `slow search`. That one may pass: it ends so close to its limit that quicker leases tipped it, and its cause is not fixed.
+
+## Two of 10,000 further seeds
+
+A model ran 10,000 crossed seeds from 89000000 at `3f7c3af6`. Two failed, and both fail in the same way at `c0e0b436`. Neither gives a false `met` or `broken`, and **neither has been traced.** `CrossedTest` has both, marked.
+
+| seed | what happens |
+| --- | --- |
+| 89004709 | An instance of `eventually[0,10] live(...)` at a group is logged as `undecided`, though its own epoch shows it to be met |
+| 89009913 | An instance that is met has no verdict before the nodes close |

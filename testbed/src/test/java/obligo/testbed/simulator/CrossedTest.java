@@ -69,6 +69,18 @@ class CrossedTest {
     assertThat(run(76_231_875).violations()).isEmpty();
   }
 
+  @Test
+  @KnownBug(value = "decided by a state", fails = "VERDICTS_ARE_RIGHT")
+  void anInstanceThatAGroupsStateDecidesIsNotUndecided() {
+    assertThat(run(89_004_709).violations()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "waits for the close", fails = "NO_VERDICT_WAITS_FOR_THE_CLOSE")
+  void aDecidedInstanceDoesNotWaitForTheClose() {
+    assertThat(run(89_009_913).violations()).isEmpty();
+  }
+
   private static Run.Result run(long seed) {
     return Simulation.run(seed, Mode.CROSSED);
   }
