@@ -1,6 +1,6 @@
 # Seeds that are late or slow
 
-Found by the simulator, which a model ran on 41,100 fresh crossed seeds and on every other mode while backlogs were redesigned. **Still open, in part.** None has a false verdict.
+Found by the simulator, which a model ran on 41,100 fresh crossed seeds and on every other mode while backlogs were redesigned. **Still open, in part.** None in the table has a false verdict, but [the cause of a later seed](#two-of-10000-further-seeds) can give one.
 
 | seeds | how it shows | what is known |
 | --- | --- | --- |
@@ -19,9 +19,21 @@ Of the 24 `loaded` seeds from 1,000, ten failed: eight did not end, and two lack
 
 ## Two of 10,000 further seeds
 
-A model ran 10,000 crossed seeds from 89000000 at `3f7c3af6`. Two failed, and both fail in the same way at `c0e0b436`. Neither gives a false `met` or `broken`, and **neither has been traced.** `CrossedTest` has both, marked.
+A model ran 10,000 crossed seeds from 89000000 at `3f7c3af6`. Two failed, and both fail in the same way at `c0e0b436`. A model traced both. `CrossedTest` has both, marked.
 
-| seed | what happens |
-| --- | --- |
-| 89004709 | An instance of `eventually[0,10] live(...)` at a group is logged as `undecided`, though its own epoch shows it to be met |
-| 89009913 | An instance that is met has no verdict before the nodes close |
+### 89004709: a keeper told a stored row that a state was off
+
+Instances of `eventually[0,10] live(...)` at a group are logged as `undecided`, though their own epochs show them to be met. **The fault is the product's, and it can give a false `met` or `broken`.** The owner holds a key for off that is on. This seed shows only `undecided` because another member has closed, and so is unknown. With `nodes(live(...) at back) >= 2` in that rule, the same seed logs a false `broken`.
+
+Prints at the keeper and the owner showed these steps:
+
+1. The key is on at a member from epoch 16. That member restarts, and its successor is asked for the keeper's feed from epoch 46. Like every new feed, its answer begins with a reset to off, and the keys that are on follow in the same epoch.
+2. `MemberStream` visits all rows for the reset, and only then the rows of each key. So each row is first told "off in 46".
+3. The owner's feed runs out of credit between the two visits, and is left behind. That is safe only if the epoch is offered again in the same way.
+4. Its next stream has a new `Tap`, which asks from epoch 45 and passes over the reset there. Nothing changed in 46, so the row is never told "on".
+
+It takes a stored instance that reads a state at a large group, a restart of a member, and a feed that leaves its stream between the two visits. With the usual limits, credit runs out only at very many rows. By the code, a restart of the keeper or the owner at that point would do the same.
+
+### 89009913: the audit was impatient
+
+An instance that is met has no verdict before the nodes close. **The fault is the audit's, and no verdict is wrong.** The run has pieces of eight rows, a fifth of its packets lost and 600 ms of jitter. Verdicts come steadily, 5 to 13 in each 20 s from 160 s on, and the last at 434 s. `Patience` gives such a run more than 300 s while verdicts keep coming, but `IdleCheck` took only the 300 s. With a longer limit the close is still held back, and every check passes. It is the slow search of 76117590.
