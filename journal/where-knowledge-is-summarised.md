@@ -65,6 +65,7 @@ No further way to a false verdict was found then. The simulator later showed one
 | --- | --- | --- |
 | `Heard` | For whom a gap was told | **A bug, now fixed.** One rule's dropped epochs became a gap for all stored instances. |
 | `MemberStream`, `Tap`, `RepeatFilter` | What a node has told before | **A bug, now fixed.** A node that has [lost its journal](bugs/stored-instances-took-lost-epochs-for-silence.md) answers a second question otherwise. Every answer's gaps count, and a state goes on from what the node says now. |
+| `MemberStream` | A reset, for the keys that its own epoch sets | **A bug, now fixed.** A row was [told the reset and never the value](bugs/seeds-that-are-late-or-slow.md#two-of-10000-further-seeds). The visit of each such key tells its rows. |
 | `StoredFacts` | One keeper's matches | Each node's count from the keeper that is further. A member that was left out has answered nothing. |
 | `GroupFrontier`, `KeepersFrontiers` | Nothing | The rows that both keepers have told the same, until either's next news. `KeepersFrontiersTest` compares them with a naive twin. |
 | `Crossings`, `AskedSources.active` | Deadlines that no member has passed, and sources with no news | A mistake would delay. A new monitor reads all, and each save stirs all. |

@@ -1,6 +1,6 @@
 # Seeds that are late or slow
 
-Found by the simulator, which a model ran on 41,100 fresh crossed seeds and on every other mode while backlogs were redesigned. **Still open, in part.** None in the table has a false verdict, but [the cause of a later seed](#two-of-10000-further-seeds) can give one.
+Found by the simulator, which a model ran on 41,100 fresh crossed seeds and on every other mode while backlogs were redesigned. **Still open, in part.** None in the table has a false verdict, but [the cause of a later seed](#two-of-10000-further-seeds) gave one, and is fixed.
 
 | seeds | how it shows | what is known |
 | --- | --- | --- |
@@ -19,7 +19,7 @@ Of the 24 `loaded` seeds from 1,000, ten failed: eight did not end, and two lack
 
 ## Two of 10,000 further seeds
 
-A model ran 10,000 crossed seeds from 89000000 at `3f7c3af6`. Two failed, and both fail in the same way at `c0e0b436`. A model traced both. `CrossedTest` has both, marked.
+A model ran 10,000 crossed seeds from 89000000 at `3f7c3af6`. Two failed, and both fail in the same way at `c0e0b436`. A model traced both. The first is fixed, and the second is open. `CrossedTest` has both, and the first also with the rule that gave a false `broken`.
 
 ### 89004709: a keeper told a stored row that a state was off
 
@@ -34,6 +34,10 @@ Prints at the keeper and the owner showed these steps:
 
 It takes a stored instance that reads a state at a large group, a restart of a member, and a feed that leaves its stream between the two visits. With the usual limits, credit runs out only at very many rows. By the code, a restart of the keeper or the owner at that point would do the same.
 
-### 89009913: the audit was impatient
+**The fix.** A reset passes over the rows whose keys its own epoch sets. So a row is told only a value that it had at the end of that epoch, and it does not matter where its feed leaves. The cost is a set of the keys that are set in a reset's epoch, for one stretch, and a look into it for each row. That is not measured. The seed passes, and so do six variants of its rules, of which all failed before and five gave a false `broken`. Some 70 variants with other faults and no closed member had shown nothing, so the race is narrow.
 
-An instance that is met has no verdict before the nodes close. **The fault is the audit's, and no verdict is wrong.** The run has pieces of eight rows, a fifth of its packets lost and 600 ms of jitter. Verdicts come steadily, 5 to 13 in each 20 s from 160 s on, and the last at 434 s. `Patience` gives such a run more than 300 s while verdicts keep coming, but `IdleCheck` took only the 300 s. With a longer limit the close is still held back, and every check passes. It is the slow search of 76117590.
+### 89009913: a slow search outlasts the audit
+
+An instance that is met has no verdict before the nodes close. **No verdict is wrong, and none really waits for the close.** The run has pieces of eight rows, a fifth of its packets lost and 600 ms of jitter. Verdicts come steadily, 5 to 13 in each 20 s from 160 s on, and the last at 434 s. `Patience` gives such a run more than 300 s while verdicts keep coming, but `IdleCheck` took only the 300 s. With a longer limit the close is still held back, and every check passes. It looks like the slow search of 76117590, which stays open.
+
+**Tried, and left out.** The seed passes if `IdleCheck` waits by the same `Patience` as the rest of the run. But that only lengthens a limit, and the slowness is real. So the seed stays marked.

@@ -2,6 +2,7 @@ package obligo.testbed.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import obligo.engine.paths.WorkPath;
@@ -70,9 +71,21 @@ class CrossedTest {
   }
 
   @Test
-  @KnownBug(value = "decided by a state", fails = "VERDICTS_ARE_RIGHT")
   void anInstanceThatAGroupsStateDecidesIsNotUndecided() {
     assertThat(run(89_004_709).violations()).isEmpty();
+  }
+
+  @Test
+  void aRestartedMembersStateIsNotTakenForOff() {
+    Scenario drawn = Scenario.of(89_004_709, Mode.CROSSED);
+    List<String> rules = new ArrayList<>(drawn.workload().rules());
+    rules.set(
+        0,
+        "rule r0 on t: open at all"
+            + " expect (eventually[0,10] (nodes(live(unit == t.key) at back) >= 2))");
+    Scenario counting = drawn.with(drawn.workload().with(rules, drawn.workload().batches()));
+
+    assertThat(Simulation.run(counting).violations()).isEmpty();
   }
 
   @Test

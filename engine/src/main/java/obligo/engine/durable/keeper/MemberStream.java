@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static obligo.protocol.Feed.RESET;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -264,19 +266,40 @@ final class MemberStream {
         .toArray();
   }
 
+  /**
+   * A reset passes over the keys that its own epoch sets, so no row is told a value that it never
+   * had. A feed may leave at any row, and a reset that only begins the answer of a member's
+   * successor is not repeated on its next stream, nor are the values that follow that.
+   */
   private void visit(Query.States state, Matches keys) {
     int[] rows = inTheStretch(keys);
     filter.noteFed(rows.length);
+    Map<Long, Set<Key>> setAfterAReset = new HashMap<>();
     for (int at : rows) {
       boolean isReset = keys.value(at) >= RESET;
       long value = keys.value(at) - (isReset ? RESET : 0);
       ObligationTable.KeyVisitor visitor = setting(keys.epoch(at), value);
       if (isReset) {
-        table.visitAll(state, visits, visitor);
+        // It is complete before any row is visited.
+        Set<Key> set = setAfterAReset.computeIfAbsent(keys.epoch(at), _ -> new HashSet<>());
+        table.visitAll(state, visits, passingOver(set, visitor));
       } else {
+        Set<Key> set = setAfterAReset.get(keys.epoch(at));
+        if (set != null) {
+          set.add(new Key(keys.keyHigh(at), keys.keyLow(at)));
+        }
         table.visit(state, keys.keyHigh(at), keys.keyLow(at), visits, visitor);
       }
     }
+  }
+
+  private static ObligationTable.KeyVisitor passingOver(
+      Set<Key> keys, ObligationTable.KeyVisitor visitor) {
+    return (key, row, high, low) -> {
+      if (!keys.contains(new Key(high, low))) {
+        visitor.accept(key, row, high, low);
+      }
+    };
   }
 
   private ObligationTable.KeyVisitor setting(long epoch, long value) {
