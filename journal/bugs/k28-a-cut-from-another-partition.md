@@ -19,4 +19,7 @@
 
 **Still open.** If every partition is lost too, nothing is left, and the proof holds (`judged-twice`). Nor is anything known of a node that was ahead of all that the other partitions were granted.
 
-**Tests.** `AcceptedLossTest.noEpochIsJudgedTwiceIfOnlyAnotherPartitionKnowsHowFarTheNodesHadCome` failed before. `anotherPartitionMovesNoCutWhileTheJournalsAreSound` guards the cost. It was not run on real processes.
+**Tests.** `AcceptedLossTest.noEpochIsJudgedTwiceIfOnlyAnotherPartitionKnowsHowFarTheNodesHadCome` failed before. `anotherPartitionMovesNoCutWhileTheJournalsAreSound` guards the cost.
+
+**On real processes,** the tester atk-last lost the control log, one partition and all journals at epoch 200, and sent everything again. The cut was 250, and nothing was logged twice. Losing the control log under running ledgers, alone or with a partition, repeated nothing either.
+The cost can also buy nothing. With only the journal of the other partition's node lost, which was 300 epochs ahead, the cut was 550 where c0e0b436 took 200 and repeated nothing. So two nodes with sound journals got no verdicts for 350 epochs that they sent after `accept-loss`. A cut that goes only by the lost partition's own nodes, where their journals are sound, was not tried.
