@@ -6,4 +6,6 @@
 
 **Cause.** `beginRestatement` notes the ledger's types before the service builds its events, so the batch knows only `up`, which it holds. [Since a restatement must know both events](a-resent-restatement-turns-a-new-state-off.md), that is too little. No verdict is false.
 
-**Left to try.** Let `needsRestate()` be true once the ledger knows more types than its last restatement did. Nothing was built, and there is no test yet.
+**Left to try.** Let `needsRestate()` be true once the ledger knows more types than its last restatement did. Nothing was built.
+
+**Test.** `WallClockLedgerTest` (first-restatement) is marked as a known bug.

@@ -6,6 +6,8 @@
 
 **Cause.** `Sender.nextAppend` holds entries back only if the follower has said `Room.NONE`. A new leader has not heard yet, and sends entries whose verdicts are ten times as large.
 
-**Left to try.** Send no entries until the follower has told its room. With that one condition, the follower kept its 11 MiB in one run. It costs each new term a round trip, and no test was written or run for it.
+**Left to try.** Send no entries until the follower has told its room. With that one condition, the follower kept its 11 MiB in one run. It costs each new term a round trip, and the other tests were not run with it.
+
+**Test.** `ShortOfDiskTest` (filled-follower) is marked as a known bug. It fills no disk: the follower's replies are made to say that it has no room, and the test sees the entries that it is sent.
 
 **A wrong guess.** The old leader first seemed unable to rejoin beside that replica. Other clusters on the machine could not see the test's mounts, and probably deleted its floors as orphans. With a `/dev/shm` of its own, it rejoined.

@@ -22,4 +22,6 @@
 **Tests.** `AcceptedLossTest.noEpochIsJudgedTwiceIfOnlyAnotherPartitionKnowsHowFarTheNodesHadCome` failed before. `anotherPartitionMovesNoCutWhileTheJournalsAreSound` guards the cost.
 
 **On real processes,** the tester atk-last lost the control log, one partition and all journals at epoch 200, and sent everything again. The cut was 250, and nothing was logged twice. Losing the control log under running ledgers, alone or with a partition, repeated nothing either.
-The cost can also buy nothing. With only the journal of the other partition's node lost, which was 300 epochs ahead, the cut was 550 where c0e0b436 took 200 and repeated nothing. So two nodes with sound journals got no verdicts for 350 epochs that they sent after `accept-loss`. A cut that goes only by the lost partition's own nodes, where their journals are sound, was not tried.
+The cost can also buy nothing. With only the journal of the other partition's node lost, which was 300 epochs ahead, the cut was 550 where c0e0b436 took 200 and repeated nothing. So two nodes with sound journals got no verdicts for 350 epochs that they sent after `accept-loss`. A cut that goes only by the lost partition's own nodes, where their journals are sound, was not tried. `AcceptedLossTest` (needless-cut) shows this, and is marked as a known bug.
+
+**A lead, not traced.** When that test changed the rules before it took its copies, the simulated `accept-loss` had no effect, and partition 0 stayed halted. That was so with the earlier way of cutting too. It was not tried on real processes.

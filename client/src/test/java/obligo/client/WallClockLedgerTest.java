@@ -21,6 +21,7 @@ import obligo.client.WallClockLedger.Timetable;
 import obligo.formats.BatchBytes;
 import obligo.formats.BatchRequest;
 import obligo.formats.ClockHeaders;
+import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Event;
 import org.junit.jupiter.api.AutoClose;
@@ -510,6 +511,25 @@ class WallClockLedgerTest {
     assertThat(journal.saved().get(1).restate()).isTrue();
     assertThat(journal.saved().get(1).marks().knownTypes())
         .isEqualTo(StubJournal.VOCABULARY.schema().types().size());
+  }
+
+  /** A restatement covers an added state only if it knows both its events. */
+  @Test
+  @KnownBug(value = "first-restatement", fails = "types that the last restatement knew")
+  void restatingUntilNoneIsNeededCoversEventsThatWereDeclaredSinceTheLedgerOpened() {
+    Ledger inner = open();
+    try (WallClockLedger ledger = startAt(50, inner)) {
+      journal.declare("up", "down");
+      do {
+        WallClockLedger.Restatement begun = ledger.beginRestatement();
+        var _ = begun.complete(List.of(inner.event("up").build()));
+        tickAt(ledger, nowMillis + 100);
+        inner.flush();
+      } while (ledger.needsRestate());
+    }
+
+    Batch last = journal.saved().stream().filter(Batch::restate).toList().getLast();
+    assertThat(last.marks().knownTypes()).as("types that the last restatement knew").isEqualTo(3);
   }
 
   @Test

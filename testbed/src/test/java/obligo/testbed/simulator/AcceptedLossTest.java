@@ -14,6 +14,8 @@ import obligo.control.ControlState;
 import obligo.formats.ByteReader;
 import obligo.golden.KnownBug;
 import obligo.language.Rulebook;
+import obligo.model.Batch;
+import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 import obligo.testbed.simulator.RestorableCluster.Copy;
@@ -217,6 +219,28 @@ class AcceptedLossTest {
     assertThat(cluster.verdicts("paid", 0, present, present + 90)).hasSize(90).containsOnly(MET);
   }
 
+  /** Only the journal of till 1 has gone back, and partition 0 has none of its verdicts. */
+  @Test
+  @KnownBug(value = "needless-cut", fails = "sent after the loss")
+  void norDoesItWhileThoseOfTheLostPartitionAreSound() {
+    cluster.trade(20);
+    byte[] control = cluster.virtual.control().copy();
+    Copy copy = cluster.copy(0);
+    cluster.trade(1_200);
+    long present = cluster.epoch();
+    sellAt(List.of(1), present, present + 300);
+
+    cluster.virtual.control().restoreBeforeAWitness(control);
+    loseAndAcceptAt(present, copy);
+    sellAt(List.of(0, BANK), present, present + 300);
+    sellAt(List.of(0, 1, BANK), present + 300, present + 1_100);
+
+    assertThat(cluster.verdicts("paid", 0, present + 1_000, present + 1_050)).hasSize(50);
+    assertThat(cluster.verdicts("paid", 0, present, present + 300))
+        .as("sent after the loss")
+        .hasSize(300);
+  }
+
   @Test
   @KnownBug(value = "judged-twice", fails = "logged again")
   void noEpochIsJudgedTwiceThoughNoJournalKnowsHowFarItHadCome() {
@@ -231,6 +255,15 @@ class AcceptedLossTest {
     cluster.trade(20);
 
     assertThat(cluster.verdicts("paid", 0, 210, 211)).as("logged again").isEmpty();
+  }
+
+  private void sellAt(List<Integer> nodes, long from, long end) {
+    for (long epoch = from; epoch < end; epoch++) {
+      Batch sale = Batch.sealed(epoch, List.of(new Event(0, new long[] {epoch}, Event.NO_TEXTS)));
+      nodes.forEach(node -> cluster.virtual.save(node, sale));
+      cluster.virtual.runFor(Ledger.EPOCH_MS);
+    }
+    cluster.rest();
   }
 
   private void loseAndAccept(Copy... copies) {
