@@ -19,7 +19,8 @@ Each run had a fresh seed and four cores. The runs that [the last check](the-las
 | `31029fa8` | `amend-rivals` |
 | `5ff39300` | `amnesia`, `pause-counts`, `loss-blackout`, `restore-log-closed` |
 | `72077c47` | `replace-running`, `loss-gap-counts`, `closing-counts` |
-| `fd1d7612` | `crash`, `pause`, `storm-posts`, `amnesia` |
+| `fd1d7612` | `crash`, `pause`, `storm-posts`, `amnesia`, `partition` |
+| `266467d7` | `machine`, `depose`, `full`, `huge-texts`, `leap` |
 
 | run | build | seed | what failed | outcome |
 | --- | --- | --- | --- | --- |
@@ -41,6 +42,8 @@ Each run had a fresh seed and four cores. The runs that [the last check](the-las
 With the new rules for leads, these earlier seeds held: `roll` 505154 and 697560, `starve` 869083, `disk` 255180 and `amend-mapped` 409522. The build before also passes the first, so that shows no fix. The last check's other seven failed runs were not repeated.
 
 The oracle takes an added state's `restatements_from` from the answer of `apply`, and does not bound it. So it cannot see a value that is too early or too late.
+
+At `8290f146`, 6,000 fresh crossed seeds of the simulator held, from 89100000. That commit's fix for a keeper's reset has not been attacked, nor run on real processes.
 
 ## Attacks on the fixes
 
