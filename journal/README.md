@@ -203,6 +203,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Faults and overload at full size](faults-at-full-size.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Full size after 0.3.0](full-size-after-0-3-0.md)
+- [The release at full size](the-release-at-full-size.md)
 - [What one fault costs at full size, after 0.3.0](faults-after-0-3-0.md)
 - [Four thousand nodes](four-thousand-nodes.md)
 - [A hub whose members lag](many-laggards.md)
