@@ -19,4 +19,8 @@ Suspected by a model that tested the fix of [W325](w325-another-log-vouched-for-
 
 **Cost.** Files that are rotated by size and named after the time have a gap at each rotation, until they are joined. Those named as `log.2030-01-31.0` have one at each midnight, and those numbered upwards have one before the current file. In each case the names cannot show that no file is missing.
 
-**What is left.** Files with unrelated names count as different writers' logs. If several files of one day have only that day as their number, a missing one is not seen.
+**The second fix knew too few names.** Another model that tested it left out one of three days, and got 8 of 8 paid sales `broken` under six of seven ways to name them. The name of a file outside a folder was dropped (`bank.2.jsonl`). Names with no separator (`20300131`, `export3`, `friday`) counted as different writers' logs, between which nobody looked. And `web-2` hid the hole between `web-1.2` and `web-1`, since all three had the stem `web`. By reading, it also found that `b.log.jsonl` was not named after the writer `b`, so that `a.log.jsonl` vouched for the time after its end.
+
+Now a hole that no log spans is a gap unless numbers show the files to be neighbours, a name is read both with and without a host's number, and anything may follow a writer's name. `soItIsOutsideAFolder`, `anotherWritersLogDoesNotHideAMissingFile` and `aFileIsNamedAfterItsWriterWhateverFollows` show it. `aRotatedFileCoversOnlyItsOwnWriter` had relied on such a hole, and its last file now begins where the one before ends. It costs a gap between the logs of two writers of `"any"` that do not overlap.
+
+**What is left.** With `"any"`, one writer's log vouches for the time before and after another's, since writers come and go. It also hides a missing file of one whose files are named with words, or as `web-1-3`. If several files of one day have only that day as their number, a missing one is not seen.

@@ -67,7 +67,7 @@ record CoveredEpochs(
   }
 
   /** Files that are not named after the writers are taken to hold the records of them all. */
-  private Stream<List<RecordFile>> filesOfEachWriter() {
+  Stream<List<RecordFile>> filesOfEachWriter() {
     return writers.isEmpty()
         ? Stream.of(files)
         : writers.stream()

@@ -6,35 +6,77 @@ import static java.util.stream.Collectors.toList;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
- * The time between two rotated files of one log, whose names do not show that one follows the
- * other. It is unknown, since a file may have been left out there.
+ * The time between two files of one writer, whose names do not show that one follows the other. It
+ * is unknown, since a file may have been left out there.
  */
 record MissingFile(RecordFile earlier, RecordFile later) {
-  static List<MissingFile> among(List<RecordFile> files, List<String> writers) {
-    var bySeries =
-        files.stream()
-            .sorted(Comparator.comparingLong(RecordFile::earliestMs))
-            .collect(groupingBy(file -> file.seriesAmong(writers), TreeMap::new, toList()));
-    List<MissingFile> missing = new ArrayList<>();
-    for (List<RecordFile> series : bySeries.values()) {
-      RecordFile furthest = series.getFirst();
-      boolean areAlike = haveAsManyDigits(series, writers);
-      for (RecordFile next : series) {
-        if (next.earliestMs() > furthest.latestMs() + 1
-            && !follows(next, furthest, writers, areAlike)) {
-          missing.add(new MissingFile(furthest, next));
-        }
-        furthest = next.latestMs() > furthest.latestMs() ? next : furthest;
+  static List<MissingFile> among(CoveredEpochs covered) {
+    return covered
+        .filesOfEachWriter()
+        .flatMap(its -> ofOneWriter(its, covered.writers()))
+        .distinct()
+        .toList();
+  }
+
+  /** A name can be read in two ways, and a file that is missing by either counts. */
+  private static Stream<MissingFile> ofOneWriter(List<RecordFile> unsorted, List<String> writers) {
+    List<RecordFile> files =
+        unsorted.stream().sorted(Comparator.comparingLong(RecordFile::earliestMs)).toList();
+    List<Map.Entry<String, List<RecordFile>>> logs =
+        Stream.concat(
+                byStem(files, file -> file.seriesAmong(writers)),
+                byStem(files, file -> file.hostAmong(writers)))
+            .toList();
+    return Stream.concat(
+        logs.stream().flatMap(log -> within(log.getValue(), log.getKey())),
+        holesIn(files)
+            .filter(hole -> logs.stream().noneMatch(log -> hole.liesWithin(log.getValue())))
+            .filter(hole -> !hole.isBetweenNumberedNeighbours()));
+  }
+
+  private static Stream<Map.Entry<String, List<RecordFile>>> byStem(
+      List<RecordFile> files, Function<RecordFile, String> stem) {
+    return files.stream().collect(groupingBy(stem, TreeMap::new, toList())).entrySet().stream();
+  }
+
+  private static Stream<MissingFile> within(List<RecordFile> log, String stem) {
+    boolean areAlike = haveAsManyDigits(log, stem);
+    return holesIn(log).filter(hole -> !follows(hole.later, hole.earlier, stem, areAlike));
+  }
+
+  /** The times that none of these files covers. They must be sorted by their beginnings. */
+  private static Stream<MissingFile> holesIn(List<RecordFile> files) {
+    Stream.Builder<MissingFile> holes = Stream.builder();
+    RecordFile furthest = null;
+    for (RecordFile next : files) {
+      if (furthest != null && next.earliestMs() > furthest.latestMs() + 1) {
+        holes.add(new MissingFile(furthest, next));
       }
+      furthest = furthest == null || next.latestMs() > furthest.latestMs() ? next : furthest;
     }
-    return missing;
+    return holes.build();
+  }
+
+  private boolean liesWithin(List<RecordFile> sorted) {
+    return sorted.getFirst().earliestMs() <= earlier.latestMs()
+        && sorted.getLast().earliestMs() >= later.earliestMs();
+  }
+
+  /** As {@code export1} and {@code export2} are, which could also be two writers' logs. */
+  private boolean isBetweenNumberedNeighbours() {
+    String stem = earlier.writer().replaceFirst("\\d+$", "");
+    return later.writer().matches(Pattern.quote(stem) + "\\d+")
+        && follows(later, earlier, stem, false);
   }
 
   BadLines.Span span() {
@@ -43,10 +85,11 @@ record MissingFile(RecordFile earlier, RecordFile later) {
 
   /** Files are numbered upwards or downwards, or named after times, with neither for the newest. */
   private static boolean follows(
-      RecordFile later, RecordFile earlier, List<String> writers, boolean areAlike) {
-    String one = digitsOf(earlier, writers);
-    String other = digitsOf(later, writers);
-    if (new BigInteger("0" + one).subtract(new BigInteger("0" + other)).abs().bitLength() <= 1) {
+      RecordFile later, RecordFile earlier, String stem, boolean areAlike) {
+    String one = digitsOf(earlier, stem);
+    String other = digitsOf(later, stem);
+    if (!one.equals(other)
+        && new BigInteger("0" + one).subtract(new BigInteger("0" + other)).abs().bitLength() <= 1) {
       return true;
     }
     Optional<NamedPeriod> named = NamedPeriod.of(one, earlier);
@@ -65,9 +108,9 @@ record MissingFile(RecordFile earlier, RecordFile later) {
         || NamedPeriod.of(other, later).filter(it -> period.isJustBefore(it, longest)).isPresent();
   }
 
-  private static boolean haveAsManyDigits(List<RecordFile> series, List<String> writers) {
+  private static boolean haveAsManyDigits(List<RecordFile> series, String stem) {
     return series.stream()
-            .mapToInt(file -> digitsOf(file, writers).length())
+            .mapToInt(file -> digitsOf(file, stem).length())
             .filter(length -> length > 0)
             .distinct()
             .count()
@@ -78,7 +121,7 @@ record MissingFile(RecordFile earlier, RecordFile later) {
     return file.latestMs() - file.earliestMs();
   }
 
-  private static String digitsOf(RecordFile file, List<String> writers) {
-    return file.writer().substring(file.seriesAmong(writers).length()).replaceAll("\\D", "");
+  private static String digitsOf(RecordFile file, String stem) {
+    return file.writer().substring(stem.length()).replaceAll("\\D", "");
   }
 }

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One writer's records, of which a first reading has found the times.
  *
- * @param writer its name without the endings if it is in its source's folder, or else empty
+ * @param writer its name without the endings, and outside a folder without its source's name
  * @param latestMsByNode lacks the nodes of which it says nothing
  * @param disorderMs how far any record is behind the latest one before it
  */
@@ -45,6 +45,7 @@ record RecordFile(
     long disorderMs,
     BadLines bad) {
   private static final String ROTATION = "([-._][0-9].*)";
+  private static final String DATE_OR_COUNT = "[-._]?(19|20)\\d\\d\\D?\\d\\d.*|\\.\\d+$";
   static final Pattern NAME =
       Pattern.compile("(.*)\\.(jsonl|ndjson|json|csv|tsv)(\\.gz)?", Pattern.CASE_INSENSITIVE);
 
@@ -85,7 +86,7 @@ record RecordFile(
         : Optional.of(
             new RecordFile(
                 path,
-                isInFolder ? withoutEndings(path) : "",
+                isInFolder ? withoutEndings(path) : withoutEndings(path).replaceFirst("[^.]*", ""),
                 maker,
                 earliestMs,
                 latestMs,
@@ -146,15 +147,20 @@ record RecordFile(
     }
   }
 
-  /** The one that it is named after, perhaps with a number or a date, as a rotated log is. */
+  /** The one that it is named after, in any case, and perhaps with more, as a rotated log is. */
   Optional<String> writerAmong(List<String> writers) {
     return writers.stream()
-        .filter(name -> writer().matches(Pattern.quote(name) + ROTATION + "?"))
-        .max(Comparator.comparingInt(String::length));
+        .filter(name -> writer().matches("(?i)" + Pattern.quote(name) + "([-._].*)?"))
+        .max(Comparator.comparingInt(String::length).thenComparing(it -> writer().startsWith(it)));
   }
 
   /** What it shares with the files that it is rotated with: its writer, or else its name's stem. */
   String seriesAmong(List<String> writers) {
     return writerAmong(writers).orElseGet(() -> writer().replaceFirst(ROTATION, ""));
+  }
+
+  /** The same if a number in its stem is a host's, as in {@code web-1.2}. */
+  String hostAmong(List<String> writers) {
+    return writerAmong(writers).orElseGet(() -> writer().replaceFirst(DATE_OR_COUNT, ""));
   }
 }

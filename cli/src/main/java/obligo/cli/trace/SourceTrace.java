@@ -96,7 +96,7 @@ final class SourceTrace implements AutoCloseable {
         .forEachOrdered(file -> cursors.add(new Cursor(file, cursors.size())));
     unfinished.addAll(cursors);
     sorter = new RecordSorter(times, schema);
-    List<MissingFile> missing = MissingFile.among(files, writers);
+    List<MissingFile> missing = MissingFile.among(covered);
     report = new LatenessReport(covered, source, missing, Collections.min(gapsFromByNode.values()));
     Stream.concat(
             missing.stream().map(MissingFile::span),

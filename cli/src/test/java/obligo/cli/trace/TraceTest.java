@@ -136,6 +136,11 @@ class TraceTest {
     "log-2030-01-31.10, log, undecided",
     "log-203001311200, log-203001311215, undecided",
     "log-201105, log, undecided",
+    "2030013110, 2030013112, undecided",
+    "export1, export3, undecided",
+    "friday, sunday, undecided",
+    "20300131, 20300201, broken",
+    "export1, export2, broken",
     "log-2030-01-31-23, log-2030-02-01-00, broken",
     "log.2030-01-31_12, log, broken",
     "log-2029-12, log-2030-01, broken",
@@ -157,6 +162,71 @@ class TraceTest {
     assertThat(backtest())
         .containsExactlyInAnyOrder("100.0 broken", "250.0 " + verdict, "450.0 broken");
     assertThat(report.contains("a file may be missing")).isEqualTo(verdict.equals("undecided"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "bank.2, bank, undecided",
+    "bank.2030-01-31-10, bank.2030-01-31-12, undecided",
+    "bank.1, bank, broken"
+  })
+  void soItIsOutsideAFolder(String older, String newer, String verdict) throws IOException {
+    write("trace/till.jsonl", line("sale", 1, 25_000));
+    write("trace/" + older + ".jsonl", ticks(0, 20_000));
+    write("trace/" + newer + ".jsonl", ticks(30_000, 50_000));
+
+    assertThat(backtest()).containsExactly("250.0 " + verdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "web-1.2, web-1, web-2, undecided",
+    "web-1-2030-01-31-10, web-1-2030-01-31-12, web-2, undecided",
+    "web-1.1, web-1, web-2, broken",
+    "web1.1, web1, web2, broken"
+  })
+  void anotherWritersLogDoesNotHideAMissingFile(
+      String older, String newer, String other, String verdict) throws IOException {
+    write("trace/till.jsonl", line("sale", 1, 25_000));
+    write("trace/bank/" + older + ".jsonl", ticks(0, 20_000));
+    write("trace/bank/" + newer + ".jsonl", ticks(30_000, 50_000));
+    write("trace/bank/" + other + ".jsonl", ticks(0, 50_000));
+
+    assertThat(backtest()).containsExactly("250.0 " + verdict);
+  }
+
+  @Test
+  void logsThatAreRotatedTogetherLeaveNoGap() throws IOException {
+    write("trace/till.jsonl", line("sale", 1, 25_000));
+    write("trace/bank/a.1.jsonl", ticks(0, 21_000));
+    write("trace/bank/b.1.jsonl", ticks(0, 20_000));
+    write("trace/bank/a.jsonl", ticks(31_000, 50_000));
+    write("trace/bank/b.jsonl", ticks(30_000, 50_000));
+
+    assertThat(backtest()).containsExactly("250.0 broken");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a.log, b.log", "A, B", "a-export, b-export"})
+  void aFileIsNamedAfterItsWriterWhateverFollows(String ofA, String ofB) throws IOException {
+    write("sources.json", "{'sources': [{" + SOURCE + ", 'writers': ['a', 'b']}]}");
+    write("trace/till.jsonl", line("sale", 1, 0));
+    write("trace/bank/" + ofA + ".jsonl", ticks(0, 5000));
+    write("trace/bank/" + ofB + ".jsonl", ticks(0, 500));
+
+    assertThat(backtest()).containsExactly("0.0 undecided");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a.friday, a.sunday, undecided", "a.log.1, a.log, broken", "a.0, a, broken"})
+  void wordsDoNotShowThatNoFileIsMissing(String older, String newer, String verdict)
+      throws IOException {
+    write("sources.json", "{'sources': [{" + SOURCE + ", 'writers': ['a']}]}");
+    write("trace/till.jsonl", line("sale", 1, 25_000));
+    write("trace/bank/" + older + ".jsonl", ticks(0, 20_000));
+    write("trace/bank/" + newer + ".jsonl", ticks(30_000, 50_000));
+
+    assertThat(backtest()).containsExactly("250.0 " + verdict);
   }
 
   @Test
@@ -465,7 +535,7 @@ class TraceTest {
     write("trace/till.jsonl", line("sale", 1, 0) + line("tick", 0, 5000));
     write("trace/bank/a.jsonl", ticks(0, 5000));
     write("trace/bank/b.jsonl", ticks(0, 200));
-    write("trace/bank/" + name + ".jsonl", line("tick", 0, 4000));
+    write("trace/bank/" + name + ".jsonl", ticks(200, 4000));
     assertThat(backtest()).containsExactly("0.0 " + verdict);
   }
 
