@@ -19,7 +19,6 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import obligo.formats.ByteRope;
-import obligo.golden.KnownBug;
 import obligo.language.Rulebook;
 import obligo.model.VerdictSink;
 import obligo.storage.partition.Clerk;
@@ -50,7 +49,6 @@ class ShortOfDiskTest {
   }
 
   @Test
-  @KnownBug(value = "filled-follower", fails = "largest append that the full follower took")
   void aNewLeaderSendsNoEntriesToAFollowerThatHasNoRoom() {
     try (var trio = new Trio()) {
       trio.start();
