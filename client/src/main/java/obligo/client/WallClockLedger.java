@@ -283,9 +283,10 @@ public final class WallClockLedger implements AutoCloseable {
 
   /**
    * Whether there has been a gap since the last {@link #restate}, so that states are unknown. That
-   * includes one that its ledger has declared, by {@link Ledger.Options#declaringLossAGap}. A
-   * restatement that does not fit in its epoch leaves a gap itself. After each such failure in a
-   * row, this waits twice as long before it asks for another.
+   * includes one that its ledger has declared, by {@link Ledger.Options#declaringLossAGap}. It is
+   * also true if the ledger learned of new events during that restatement, which may then not cover
+   * their states. A restatement that does not fit in its epoch leaves a gap itself. After each such
+   * failure in a row, this waits twice as long before it asks for another.
    */
   public synchronized boolean needsRestate() {
     return (needsRestate || ledger.lastLostEpoch() >= restatedEpoch)
@@ -448,7 +449,7 @@ public final class WallClockLedger implements AutoCloseable {
   private CompletableFuture<Position> restateOpenEpoch(List<Event> turningOn, int knownTypes) {
     restatedTypes = knownTypes;
     restatedEpoch = ledger.position().epoch();
-    needsRestate = missedPart;
+    needsRestate = missedPart || knownTypes < knownTypes();
     turningOn.forEach(this::add);
     long longerPause =
         Math.min(2 * Math.max(1, epochsBetweenRestatements), MOST_EPOCHS_BETWEEN_RESTATEMENTS);

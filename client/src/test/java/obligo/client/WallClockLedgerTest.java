@@ -21,7 +21,6 @@ import obligo.client.WallClockLedger.Timetable;
 import obligo.formats.BatchBytes;
 import obligo.formats.BatchRequest;
 import obligo.formats.ClockHeaders;
-import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Event;
 import org.junit.jupiter.api.AutoClose;
@@ -515,7 +514,6 @@ class WallClockLedgerTest {
 
   /** A restatement covers an added state only if it knows both its events. */
   @Test
-  @KnownBug(value = "first-restatement", fails = "types that the last restatement knew")
   void restatingUntilNoneIsNeededCoversEventsThatWereDeclaredSinceTheLedgerOpened() {
     Ledger inner = open();
     try (WallClockLedger ledger = startAt(50, inner)) {
