@@ -10,6 +10,8 @@ Found by a model that tested the core at 32e096cd.
 
 **Second fix.** After that wait it still counted by the first rules, since ledgers must be served without the log. It now counts by the newest rules that any replica in its process has heard of, which `KnownSources` followed already where there were sources.
 
-**Tests.** Each unmarked test of `LimitsAfterAFailoverTest` fails without its fix.
+**Third fix (K93-rest).** A process that had itself started since the log went away knew only the first rules, unless the cluster had sources. Every process now keeps its `applied-rules`, as those of such clusters did.
 
-**Cost, and what is left.** If the log is away during a failover, epochs of over 800 events are refused for 5 s more. A process that has itself started since the log went away knows only the first rules, unless the cluster has sources, so there the limit may be exceeded. `evenIfThatProcessHasRestartedSince` shows that, as **K93-rest**.
+**Tests.** Each test of `LimitsAfterAFailoverTest` fails without its fix.
+
+**Cost.** If the log is away during a failover, epochs of over 800 events are refused for 5 s more. Each process writes one file for each change of the rules, and reads it at its start. One that has never heard of a change still counts by the rules before it, as it must while the log is away.

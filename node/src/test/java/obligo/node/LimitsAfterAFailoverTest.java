@@ -4,11 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
-import obligo.golden.KnownBug;
+import obligo.node.deployment.AppliedRules;
 import obligo.node.deployment.IngestLimits;
 import obligo.node.deployment.Settings;
 import org.junit.jupiter.api.Test;
@@ -50,7 +51,6 @@ class LimitsAfterAFailoverTest {
   }
 
   @Test
-  @KnownBug(value = "K93-rest", fails = "the answers to six events")
   void evenIfThatProcessHasRestartedSince(@TempDir Path folder) throws IOException {
     assertItCountsByTheSecondRules(folder, List.of("b", "c"));
   }
@@ -69,6 +69,10 @@ class LimitsAfterAFailoverTest {
         cluster.postToLeader("{'node':'%s','epoch':0,'through':999}".formatted(node));
         var known = cluster.server(node).host().cluster().knownSources();
         Await.until(node + " has heard", () -> known.newestRules().version() == 2);
+      }
+      for (String process : restarted) {
+        Path copy = Path.of(cluster.deployment().process(process).data(), AppliedRules.FILE);
+        Await.until(process + " keeps a copy", () -> Files.exists(copy));
       }
       assertThat(cluster.postToLeader(six).statusCode()).isEqualTo(413);
 

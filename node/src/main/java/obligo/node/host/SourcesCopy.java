@@ -49,7 +49,8 @@ final class SourcesCopy {
       savedId = -1;
     }
     incarnation = ofTheLog;
-    Rulebook newest = known.follow(heard).rulebook();
+    var _ = known.follow(heard);
+    Rulebook newest = known.newestRules();
     try {
       if (newest.id() != savedId) {
         new AppliedRules(incarnation, newest).saveIn(folder);
