@@ -9,4 +9,11 @@ We did not find why the broker left the marker out, nor whether that takes the l
 
 **What would mend it.** Nothing that the sink may do: it must not abort the transaction unasked, since Kafka had confirmed the commit. Its error now names the partition, the offset and this cause, which `OffsetRangeTest` checks.
 
-**Test.** None shows it. That test is about lost topics, and met this race by chance. It now kills the broker only once the commit is complete, and asserts what it did before.
+These were weighed later, with the test below in hand, and none was built:
+
+| option | why not |
+| --- | --- |
+| read past it, and go on | The topic's readers still stop there. The operator's only tool aborts the transaction, and the sink's cursor would then be beyond verdicts that nobody gets |
+| end it with the sink's next commit, whose marker has the same producer id | That needs a message in the user's topic. And if the missing marker was that of an abort, it shows verdicts that were written again. With its other topics lost, the sink cannot tell which |
+
+**Test.** `SinkHistoryTest` (hanging-transaction) cuts the last marker from a killed broker's segment, and the sink then stops with that error. The test that met this race by chance now kills the broker only once the commit is complete.

@@ -2,10 +2,13 @@ package obligo.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +17,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import obligo.formats.Cursor;
 import obligo.formats.Json;
+import obligo.golden.KnownBug;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
 import obligo.model.Schema;
@@ -50,6 +54,8 @@ class SinkHistoryTest {
       super.users=User:ANONYMOUS
       allow.everyone.if.no.acl.found=true
       """;
+
+  private static final int MARKER_BYTES = 78;
 
   private enum Start {
     PLAIN,
@@ -160,6 +166,25 @@ class SinkHistoryTest {
       Thread.sleep(20);
     }
     assertThat(goOn(topic, Cursor.notBegun(6))).isEmpty();
+  }
+
+  /** The broker's kill is made to leave out the marker that ends the transaction. */
+  @Test
+  @KnownBug(value = "hanging-transaction", fails = "hanging cannot be read to its end")
+  void aSinkGoesOnThoughKafkaHasLeftItsLastTransactionHanging() throws Exception {
+    WrittenTopic topic = create("hanging");
+    var _ = goOn(topic, Cursor.notBegun(2));
+    awaitTheMarkersOf("obligo-hanging");
+
+    broker.kill();
+    Path segment = folder.resolve("broker/data/hanging-0/%020d.log".formatted(0));
+    try (var file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+      file.truncate(file.size() - MARKER_BYTES);
+    }
+    broker.start();
+
+    assertThatCode(() -> goOn(topic, Cursor.notBegun(3))).doesNotThrowAnyException();
+    assertThat(triggersIn(topic)).containsExactly("x", "x");
   }
 
   @Test
