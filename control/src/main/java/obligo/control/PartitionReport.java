@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param isFirst whether the hub is starting. It then wants terms even if nothing is new, and gets
  *     them only once its commands are confirmed in the log
  * @param offered a version from before the cluster had a control log, which that has asked for
- * @param lineage the partition's, if the control log's last answer was a refusal
+ * @param lineage the partition's, if it has halted or the control log's last answer was a refusal
  */
 public record PartitionReport(
     int partition,

@@ -225,9 +225,12 @@ final class ControlSession {
     return reached == 0 ? 0 : Math.min(ahead, Epochs.FOREVER - 1);
   }
 
-  /** Only a control log that has halted needs it. */
+  /**
+   * Only a control log that has halted needs it. The hub of a halted partition tells it unasked,
+   * since it does not stay until a refusal comes.
+   */
   private Lineage lineageIfOfUse() {
-    if (refusal == null) {
+    if (refusal == null && !Objects.requireNonNull(standing).hasHalted()) {
       return Lineage.NONE;
     }
     while (lineage.version() <= versions.size()) {
