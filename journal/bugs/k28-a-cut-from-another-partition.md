@@ -22,6 +22,25 @@
 **Tests.** `AcceptedLossTest.noEpochIsJudgedTwiceIfOnlyAnotherPartitionKnowsHowFarTheNodesHadCome` failed before. `anotherPartitionMovesNoCutWhileTheJournalsAreSound` guards the cost.
 
 **On real processes,** the tester atk-last lost the control log, one partition and all journals at epoch 200, and sent everything again. The cut was 250, and nothing was logged twice. Losing the control log under running ledgers, alone or with a partition, repeated nothing either.
-The cost can also buy nothing. With only the journal of the other partition's node lost, which was 300 epochs ahead, the cut was 550 where c0e0b436 took 200 and repeated nothing. So two nodes with sound journals got no verdicts for 350 epochs that they sent after `accept-loss`. A cut that goes only by the lost partition's own nodes, where their journals are sound, was not tried. `AcceptedLossTest` (needless-cut) shows this, and is marked as a known bug.
 
-**A lead, not traced.** When that test changed the rules before it took its copies, the simulated `accept-loss` had no effect, and partition 0 stayed halted. That was so with the earlier way of cutting too. It was not tried on real processes.
+## The cost could buy nothing (needless-cut)
+
+With only the journal of the other partition's node lost, which was 300 epochs ahead, the cut was 550 where c0e0b436 took 200 and repeated nothing. So two nodes with sound journals got no verdicts for 350 epochs that they sent after `accept-loss`. The tester atk-last found that.
+
+**Why the disks cannot tell.** Let the lost partition's nodes say 200, and another partition have logged 500. Either those journals are sound, or they had come to 500 too and were put back from a copy. The disks are the same in both runs, and a cut of 200 judges 300 epochs twice in the second.
+
+**Fix.** Their monitors can tell. One which remembers that more was logged than the partition's copy was ever granted had its lease from the lost history. That checked its journal, which has run ever since. The survey of `accept-loss` now gathers this from the reports that it reads anyway. If it holds of all the partition's nodes, or they have closed, the cut goes by the journals alone. No format changes.
+
+| option | why or why not |
+| --- | --- |
+| trust the partition's own nodes unless they say 0 | journals that are put back from a copy would be judged twice again |
+| trust a journal that is newer than the partition's copy | the same, if the partition was emptied |
+| require that the partition has halted, and compare with what it has logged | built first. On real processes a hub that starts under a halted control log hears no owner, and so does not halt |
+| **trust monitors that have outlived the loss** | chosen |
+
+**Still open.** The cut stays late if a node of the lost partition has restarted or failed over, or has ended no epoch beyond the copy's grant. So it does in the tester's own script, which kills every process. It also does if the control log changes its leader during `accept-loss`.
+And it does if the partition's hub owns a rule of `on epoch` or `on start`, since that may have been judged by the lost journal. One cut for the hub and one for its nodes would mend this, and change three formats. `AcceptedLossTest` (needless-cut-rest) shows it.
+
+**Tests.** `AcceptedLossTest.norDoesItWhileThoseOfTheLostPartitionAreSound` failed before. `monitorsThatRememberNoLostEpochVouchForNoJournal` and `norDoSoundJournalsBoundAHubsOwnRules` guard against a second judgement.
+
+Writing that test also showed [a halted partition that never told its rules](a-halted-partition-never-told-its-rules.md).

@@ -3,6 +3,7 @@ package obligo.backtest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import obligo.control.AcceptedLoss;
@@ -104,11 +105,15 @@ public final class VirtualControlLog {
    * Does what an operator would, if there is a leader. No node has ended the epoch {@code present}.
    */
   public void acceptLoss(long present) {
+    acceptLoss(new LossSurvey(present, Map.of()));
+  }
+
+  public void acceptLoss(LossSurvey survey) {
     Leader asked = leader;
     var request =
         new LossAcceptance(
             AcceptedLoss.stampAt(UNIX_SECONDS_AT_THE_START + time.nowMs() / 1_000),
-            new LossSurvey(present),
+            survey,
             /* givesUp= */ false,
             _ -> {});
     if (asked != null) {

@@ -413,7 +413,7 @@ public final class ControlServer {
         return;
       }
       for (PartitionReport report : reports.all()) {
-        records.add(LossAcceptance.after(again.get(), report, reports, state));
+        records.add(LossAcceptance.after(again.get(), acceptance, report, reports, state));
       }
     }
   }

@@ -1,11 +1,14 @@
 package obligo.control;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import obligo.control.ControlRecord.Inherited;
 import obligo.control.ControlRecord.LossAccepted;
 import obligo.control.ControlRecord.Reopened;
+import obligo.model.Layout;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An operator's request that whatever has halted should go on.
@@ -39,18 +42,36 @@ public record LossAcceptance(
   /**
    * The record for a partition when the control log is founded again. One that holds a lost grant
    * has outlived the loss. Any other may have gone back together with the control log.
+   *
+   * @param request the operator's last, unless the control log has had another leader since
    */
   static ControlRecord after(
-      Reopened reopened, PartitionReport report, LatestReports reports, ControlState state) {
+      Reopened reopened,
+      @Nullable LossAcceptance request,
+      PartitionReport report,
+      LatestReports reports,
+      ControlState state) {
     int partition = report.partition();
     PartitionStanding standing = report.standing();
-    return !reports.hasHalted(partition) && state.accountOf(partition).isBehind(standing)
-        ? new Inherited(partition, standing.limit(), standing.grant(), standing.cut())
-        : cutAt(
-            Math.max(reached(reopened, reports), standing.limit()),
-            partition,
-            reopened.stamp(),
-            state);
+    if (!reports.hasHalted(partition) && state.accountOf(partition).isBehind(standing)) {
+      return new Inherited(partition, standing.limit(), standing.grant(), standing.cut());
+    }
+    long granted = Math.max(standing.limit(), state.grantOf(partition).limit());
+    long judged =
+        request != null
+                && request.survey.haveOutlived(partition, granted)
+                && !ownsAGlobalRule(partition, reports.all().size(), state)
+            ? Math.max(reopened.present(), request.survey.reached())
+            : reached(reopened, reports);
+    return new LossAccepted(partition, Math.max(judged, granted), reopened.stamp());
+  }
+
+  /** Such a rule is judged by the epochs of other partitions' nodes too. */
+  private static boolean ownsAGlobalRule(int partition, int partitions, ControlState state) {
+    var hubs = new Layout(List.of(), partitions);
+    return state.rulebook().versions().stream()
+        .flatMap(version -> version.summary().globalRules().stream())
+        .anyMatch(rule -> hubs.ownerOfGlobalRule(rule) == hubs.hub(partition));
   }
 
   /**
@@ -63,10 +84,5 @@ public record LossAcceptance(
         .filter(it -> it.furthest() > reopened.present())
         .mapToLong(PartitionStanding::limit)
         .reduce(reopened.present(), Math::max);
-  }
-
-  private static LossAccepted cutAt(long atLeast, int partition, long stamp, ControlState state) {
-    PartitionAccount account = state.accountOf(partition);
-    return new LossAccepted(partition, Math.max(atLeast, account.grant().limit()), stamp);
   }
 }

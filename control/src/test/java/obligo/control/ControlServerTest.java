@@ -233,7 +233,8 @@ class ControlServerTest {
     pass(0);
     List<Optional<String>> answers = new ArrayList<>();
 
-    server.acceptLoss(new LossAcceptance(5_000, new LossSurvey(900), false, answers::add));
+    server.acceptLoss(
+        new LossAcceptance(5_000, new LossSurvey(900, Map.of()), false, answers::add));
     reportWithLineage(0, "second", 900);
     reportWithLineage(1, rule, limit);
     pass(0);
@@ -251,7 +252,10 @@ class ControlServerTest {
       long present, boolean areShutOut, long readThrough) {
     var survey =
         new LossSurvey(
-            present, present < 0 ? List.of("a") : List.of(), areShutOut ? List.of() : List.of("b"));
+            present,
+            present < 0 ? List.of("a") : List.of(),
+            areShutOut ? List.of() : List.of("b"),
+            Map.of());
     var givingUp = new LossAcceptance(5_000, survey, true, _ -> {});
 
     assertThat(givingUp.of(0, state).readThrough().orElse(-1)).isEqualTo(readThrough);

@@ -2,21 +2,26 @@ package obligo.node.http;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import obligo.control.LossSurvey;
+import obligo.model.Epochs;
 import obligo.node.deployment.ChangingFiles;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Directory;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.host.Depth;
 import obligo.node.host.Host;
+import obligo.node.report.Census;
 import obligo.node.report.ClusterStatus;
 import obligo.node.report.MissingVerdicts;
+import obligo.node.report.ProcessReport.Lead;
 import obligo.node.report.ReportJson;
 
 /** Serves {@code accept-loss}, and asks the cluster what the lost verdicts can have rested on. */
@@ -54,22 +59,39 @@ final class LossRequests {
     List<String> outdated = mayHearReplacedMachines(token);
     List<String> silent = new ArrayList<>();
     long reached = 0;
-    for (ClusterStatus.Node node : status.glance(token).nodes()) {
-      OptionalLong end = endOf(node);
+    Map<Integer, Long> acknowledged = new HashMap<>();
+    Deployment deployment = directory.deployment();
+    var census = new Census(deployment, status.reports(deployment, Depth.GLANCE, token));
+    for (ClusterStatus.Node node : census.status(Map.of()).nodes()) {
+      int number = deployment.names().number(node.name()).orElseThrow();
+      acknowledged.merge(
+          deployment.layout().partitionOf(number),
+          census.lead(number).filter(_ -> !host.isLost(number)).map(this::acknowledged).orElse(0L),
+          Math::min);
+      OptionalLong end = endOf(node, number);
       if (end.isEmpty()) {
         silent.add(node.name());
       } else {
         reached = Math.max(reached, host.cluster().offset().internal(end.getAsLong()));
       }
     }
-    return new LossSurvey(reached, silent, outdated);
+    return new LossSurvey(reached, silent, outdated, acknowledged);
+  }
+
+  /** See {@link LossSurvey#acknowledged}. A journal that lacks logged epochs has gone back. */
+  private long acknowledged(Lead lead) {
+    if (lead.closed()) {
+      return Epochs.FOREVER;
+    }
+    return lead.recovered() && lead.loggedThrough() <= lead.savedThrough()
+        ? host.cluster().offset().internal(lead.loggedThrough()) + 1
+        : 0;
   }
 
   /** A lost node's stand-in does not run while its partition has halted. */
-  private OptionalLong endOf(ClusterStatus.Node node) {
+  private OptionalLong endOf(ClusterStatus.Node node, int number) {
     OptionalLong told =
         node.position() == null ? OptionalLong.empty() : OptionalLong.of(node.position().epoch());
-    int number = directory.deployment().names().number(node.name()).orElseThrow();
     return host.isLost(number)
         ? host.endOfLostJournal(number).stream().map(end -> Math.max(end, told.orElse(0))).findAny()
         : told;

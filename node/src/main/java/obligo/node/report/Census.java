@@ -290,7 +290,8 @@ public final class Census {
     return Optional.ofNullable(leaders.get(participant));
   }
 
-  private Optional<Lead> lead(int participant) {
+  /** What the leader with the highest term has said. */
+  public Optional<Lead> lead(int participant) {
     return leader(participant).map(leader -> leader.replica().lead());
   }
 }

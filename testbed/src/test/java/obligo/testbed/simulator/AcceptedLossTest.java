@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.control.ControlState;
+import obligo.control.LossSurvey;
 import obligo.formats.ByteReader;
 import obligo.golden.KnownBug;
 import obligo.language.Rulebook;
@@ -141,9 +143,7 @@ class AcceptedLossTest {
     cluster.virtual.control().restore(control);
     loseAndAccept();
 
-    Rulebook first = Rulebook.of(cluster.virtual.plan().ruleSet());
-    var state = ControlState.load(first, new ByteReader(cluster.virtual.control().copy()));
-    assertThat(state.cuts()).containsExactly(0L, 170L);
+    assertThat(cuts()).containsExactly(0L, 170L);
   }
 
   @Test
@@ -221,7 +221,6 @@ class AcceptedLossTest {
 
   /** Only the journal of till 1 has gone back, and partition 0 has none of its verdicts. */
   @Test
-  @KnownBug(value = "needless-cut", fails = "sent after the loss")
   void norDoesItWhileThoseOfTheLostPartitionAreSound() {
     cluster.trade(20);
     byte[] control = cluster.virtual.control().copy();
@@ -231,7 +230,7 @@ class AcceptedLossTest {
     sellAt(List.of(1), present, present + 300);
 
     cluster.virtual.control().restoreBeforeAWitness(control);
-    loseAndAcceptAt(present, copy);
+    loseAndAcceptAt(present, Map.of(0, acknowledged(0, BANK)), copy);
     sellAt(List.of(0, BANK), present, present + 300);
     sellAt(List.of(0, 1, BANK), present + 300, present + 1_100);
 
@@ -239,6 +238,56 @@ class AcceptedLossTest {
     assertThat(cluster.verdicts("paid", 0, present, present + 300))
         .as("sent after the loss")
         .hasSize(300);
+  }
+
+  /** The journals' new monitors know no more than the copy, from which they may have a lease. */
+  @Test
+  void monitorsThatRememberNoLostEpochVouchForNoJournal() {
+    cluster.trade(20);
+    cluster.rest();
+    byte[] control = cluster.virtual.control().copy();
+    Copy copy = cluster.copy(0);
+    long inTheCopy = acknowledged(0, BANK);
+    cluster.trade(500);
+
+    cluster.virtual.control().restoreBeforeAWitness(control);
+    loseAndAcceptAt(20, Map.of(0, inTheCopy), copy);
+
+    assertThat(cuts().getFirst()).isGreaterThanOrEqualTo(cluster.epoch());
+  }
+
+  /** The hub of partition 1 has judged "t" by the bank's epochs, which have been lost too. */
+  @Test
+  void norDoSoundJournalsBoundAHubsOwnRules() {
+    long present = loseAHubsOwnRuleWithTheBanksLastEpochs();
+
+    assertThat(cuts().getLast()).isGreaterThanOrEqualTo(present + 300);
+  }
+
+  @Test
+  @KnownBug(value = "needless-cut-rest", fails = "sent after the loss")
+  void butThoseDoNotMoveTheCutOfItsNodes() {
+    long present = loseAHubsOwnRuleWithTheBanksLastEpochs();
+    sellAt(List.of(0, 1), present, present + 300);
+
+    assertThat(cluster.verdicts("paid", 1, present, present + 200))
+        .as("sent after the loss")
+        .hasSize(200);
+  }
+
+  /** Returns the first of those epochs. */
+  private long loseAHubsOwnRuleWithTheBanksLastEpochs() {
+    cluster.trade(20);
+    byte[] control = cluster.virtual.control().copy();
+    Copy copy = cluster.copy(1);
+    cluster.trade(200);
+    long present = cluster.epoch();
+    sellAt(List.of(BANK), present, present + 300);
+    assertThat(cluster.verdicts("t", VerdictSink.NONE, present, present + 300)).isNotEmpty();
+
+    cluster.virtual.control().restoreBeforeAWitness(control);
+    loseAndAcceptAt(present, Map.of(1, acknowledged(1)), copy);
+    return present;
   }
 
   @Test
@@ -257,6 +306,39 @@ class AcceptedLossTest {
     assertThat(cluster.verdicts("paid", 0, 210, 211)).as("logged again").isEmpty();
   }
 
+  @ParameterizedTest(name = "{0} epochs after the change")
+  @ValueSource(ints = {0, 100})
+  void aHaltedPartitionGoesOnWithTheControlLogThoughItsCopyHasChangedRules(int epochs) {
+    cluster.trade(20);
+    cluster.change(RULES.formatted(1));
+    cluster.trade(epochs);
+    byte[] control = cluster.virtual.control().copy();
+    Copy copy = cluster.copy(0);
+    cluster.trade(1_200);
+    long present = cluster.epoch();
+
+    cluster.virtual.control().restoreBeforeAWitness(control);
+    loseAndAccept(copy);
+    cluster.trade(900);
+
+    assertThat(cluster.virtual.whyHalted(0)).isEmpty();
+    assertGoesOnFrom(present, 0, BROKEN);
+    assertThat(cluster.verdicts("kept", 1, 0, 10)).containsExactly(MET);
+  }
+
+  private List<Long> cuts() {
+    Rulebook first = Rulebook.of(cluster.virtual.plan().ruleSet());
+    return ControlState.load(first, new ByteReader(cluster.virtual.control().copy())).cuts();
+  }
+
+  private long acknowledged(int... nodes) {
+    return IntStream.of(nodes)
+        .mapToLong(
+            it -> cluster.virtual.leader(it).orElseThrow().monitor().status().loggedThrough() + 1)
+        .min()
+        .orElseThrow();
+  }
+
   private void sellAt(List<Integer> nodes, long from, long end) {
     for (long epoch = from; epoch < end; epoch++) {
       Batch sale = Batch.sealed(epoch, List.of(new Event(0, new long[] {epoch}, Event.NO_TEXTS)));
@@ -272,13 +354,17 @@ class AcceptedLossTest {
 
   /** The journals say that they have not ended that epoch. */
   private void loseAndAcceptAt(long present, Copy... copies) {
+    loseAndAcceptAt(present, Map.of(), copies);
+  }
+
+  private void loseAndAcceptAt(long present, Map<Integer, Long> acknowledged, Copy... copies) {
     List<Logged> before = new ArrayList<>(cluster.logged());
     cluster.restore(copies);
     before.removeAll(new HashSet<>(cluster.logged()));
     lost.addAll(before);
     restartHaltedHubs(copies);
     cluster.rest();
-    cluster.virtual.control().acceptLoss(present);
+    cluster.virtual.control().acceptLoss(new LossSurvey(present, acknowledged));
     restartHaltedHubs(copies);
     cluster.rest();
   }
