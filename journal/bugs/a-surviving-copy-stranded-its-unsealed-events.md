@@ -67,7 +67,7 @@ Sources and groups that need keepers were not part of that run.
 
 ## Still open
 
-What a stand-in hears for stored instances is only on its own disk. The next stand-in, or the node's successor, begins with the survivor's rows and asks again. If the other journals have been trimmed meanwhile, that time is a gap to it. Such an instance can still be decided by a later event, but not by silence. This is by reading, and has no marked test.
+What a stand-in hears for stored instances is only on its own disk. The next stand-in, or the node's successor, begins with the survivor's rows and asks again. If the other journals have been trimmed meanwhile, that time is a gap to it. Such an instance can still be decided by a later event, but not by silence. `LostSiteTest` (K49) shows it. That test had to restart the node that is asked: while its monitor ran on, the successor got the right verdict.
 
 To keep those journals would undo what `lose-site` is for. The first option above would close it. So might a smaller design, which has not been built: the stand-in sends each commit to the survivor, which appends it to its log as a late entry of the dead leader's term. Any election then refuses further ones.
 That fails if the survivor's term is already later than its last entry. The successor would also start with a store that is ahead of its journal, which no monitor allows for today.

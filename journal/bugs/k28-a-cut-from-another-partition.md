@@ -38,6 +38,8 @@ With only the journal of the other partition's node lost, which was 300 epochs a
 | require that the partition has halted, and compare with what it has logged | built first. On real processes a hub that starts under a halted control log hears no owner, and so does not halt |
 | **trust monitors that have outlived the loss** | chosen |
 
+On real processes, with the sound node left running, the cut went from 550 to 200. With both journals lost it stayed at 550. That is one run each.
+
 **Still open.** The cut stays late if a node of the lost partition has restarted or failed over, or has ended no epoch beyond the copy's grant. So it does in the tester's own script, which kills every process. It also does if the control log changes its leader during `accept-loss`.
 And it does if the partition's hub owns a rule of `on epoch` or `on start`, since that may have been judged by the lost journal. One cut for the hub and one for its nodes would mend this, and change three formats. `AcceptedLossTest` (needless-cut-rest) shows it.
 

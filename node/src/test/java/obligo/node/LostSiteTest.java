@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import obligo.formats.Folders;
 import obligo.formats.Json;
+import obligo.golden.KnownBug;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.ProcessSpec;
@@ -372,17 +373,7 @@ class LostSiteTest {
       save(cluster, first);
       save(cluster, "{'node':'a','epoch':0}");
       save(cluster, "{'node':'c','epoch':0}");
-      Await.until(
-          "the journal of b is trimmed",
-          () -> {
-            for (String node : List.of("a", "b", "c")) {
-              save(
-                  cluster,
-                  "{'node':'%s','epoch':%d,'through':%d}".formatted(node, epoch + 1, epoch + 20));
-            }
-            epoch += 20;
-            return cluster.postToLeader(first).body().contains("retention");
-          });
+      tradeUntilTrimmed(cluster, first, "a", "b", "c");
       int last = epoch + 1;
       cluster.stop("a"); // So the survivor has all that is saved.
       save(
@@ -413,6 +404,57 @@ class LostSiteTest {
               "c " + last + ".1 met",
               "c " + last + ".2 met");
     }
+  }
+
+  /** Only the stand-in has heard of the fill, and c has since dropped that epoch. */
+  @Test
+  @KnownBug(value = "K49", fails = "b 0.0 undecided")
+  void itsSuccessorKnowsWhatTheStandInHasHeard() throws IOException {
+    String rules =
+        RULES
+            + """
+            event order(id: int)
+            event fill(id: int)
+            rule filled on o: order at b expect count[0,100000](fill(id == o.id) at c) >= 2
+            """;
+    var seats = Map.of("a", WEST, "b", List.of("b", "a", "c"));
+    try (LocalServers cluster =
+        inThreeSites(new LocalServers(folder, Settings.DEFAULT, rules), seats).startAll()) {
+      String first = "{'node':'b','epoch':0,'events':[{'type':'order','id':1}]}";
+      save(cluster, first);
+      save(cluster, "{'node':'a','epoch':0}");
+      save(cluster, "{'node':'c','epoch':0}");
+      tradeUntilTrimmed(cluster, first, "a", "b", "c");
+      cluster.stopAtOnce(WEST);
+      loseTheWest(cluster);
+
+      String later = "{'node':'c','epoch':%d,'events':[{'type':'fill','id':1}]}".formatted(++epoch);
+      save(cluster, later);
+      tradeUntilTrimmed(cluster, later, "c");
+      cluster.stopAtOnce(OTHERS); // Else the monitor of c may still have the fill in its heap.
+      OTHERS.forEach(cluster::start);
+      replaceTheWest(cluster, 1);
+      var _ = positionOnceAccepted(cluster, "a");
+      var _ = positionOf(cluster, "b");
+      save(cluster, "{'node':'c','epoch':%d,'through':100000}".formatted(epoch + 1));
+
+      Await.until("it is judged", () -> !verdicts(cluster).isEmpty());
+      assertThat(verdicts(cluster)).containsExactly("b 0.0 broken");
+    }
+  }
+
+  private void tradeUntilTrimmed(LocalServers cluster, String batch, String... nodes) {
+    Await.until(
+        "its journal is trimmed",
+        () -> {
+          for (String node : nodes) {
+            save(
+                cluster,
+                "{'node':'%s','epoch':%d,'through':%d}".formatted(node, epoch + 1, epoch + 20));
+          }
+          epoch += 20;
+          return cluster.postToLeader(batch).body().contains("retention");
+        });
   }
 
   @ParameterizedTest(name = "its site is lost: {0}")
