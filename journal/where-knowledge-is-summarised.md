@@ -94,7 +94,8 @@ So the lead is harmless there. But stored instances do outlive the epochs that t
 | `EpochRule.firstToJudge` | Instances with no news | Any match, gap or move of any node's epoch lowers it. |
 | `SlotReader.addUpIfLarge` | Single events | As for `Report.merge`, in epochs that all nodes have answered for. |
 | `OutgrownRules` | All that comes after a rule has stopped reading | Its coverage stops too, so later epochs are unanswered. No checkpoint is made from it, and no instance ends for its rule's retirement meanwhile. |
-| `KeptPast`, and the floors of stored steps | Epochs before a floor | Events there are unknown. **A state there reads as off**, so this rests on `StepReach` alone. No case was found in which it reads too little. |
+| The floors of stored steps | Epochs before a floor | **A bug, now fixed.** A state there [read as off](bugs/a-step-read-a-state-as-off-before-its-floor.md). It is now unknown, as events are. |
+| `KeptPast` | Epochs before a floor | Events there are unknown. **A state there reads as off**, so this rests on `StepReach` alone. No case was found in which it reads too little. |
 | `LateGossip`, `LateIndex` | Fields of old late events | One with no fields may match anything. |
 | `Boundary` | Late events that cross no boundary | A form that is not a plain window has one at each epoch. A twin crosses none, so counts and sums have one for twins over all their epochs. |
 | `Relocation` | Nothing | It moves only exact events in unfolded facts. The rest stay doubted. |
@@ -106,4 +107,4 @@ So the lead is harmless there. But stored instances do outlive the epochs that t
 ## Doubts that are left
 
 - A hub gives a route's gaps to every batch on that route. A global rule's standing batch could so hear of epochs that another rule found dropped, if both have a row forwarded in one round. It would give a needless `undecided`, and was not tried.
-- The floor of a step that reads a state is the one place where "not asked" is not "unknown" by default.
+- The floor of a global rule's step that reads a state is the one place where "not asked" is not "unknown" by default.

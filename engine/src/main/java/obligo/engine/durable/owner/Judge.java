@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import obligo.engine.durable.rows.AskedRows;
@@ -102,8 +101,7 @@ final class Judge {
     waiting.giveNext(instance);
     Map<StoredSteps.Subject, StoredInstance> ownSteps =
         instance.rule.steps().isEmpty() ? Map.of() : steps.askedOf(instance);
-    Function<StoredSteps.Subject, @Nullable StoredInstance> stepOf =
-        steps.finder(instance, ownSteps);
+    StoredSteps.Finder stepOf = steps.finder(instance, ownSteps);
     Decision decision = isInDoubt(instance) ? decideAsOfTheLoss(instance, stepOf) : null;
     if (decision == null && !isInDoubt(instance)) {
       decision = decide(instance, stepOf);
@@ -149,8 +147,7 @@ final class Judge {
    * Judges it by the epochs that a lost verdict could have read. If all of those leave it open, it
    * had none, and is no longer in doubt. A gap may hide what decided it.
    */
-  private @Nullable Decision decideAsOfTheLoss(
-      StoredInstance instance, Function<StoredSteps.Subject, @Nullable StoredInstance> stepOf) {
+  private @Nullable Decision decideAsOfTheLoss(StoredInstance instance, StoredSteps.Finder stepOf) {
     if (plans.isAbandoned(instance.version, instance.id.rule(), owner, instance.id.epoch())) {
       return Decision.RETRACTION;
     }
@@ -170,8 +167,7 @@ final class Judge {
     return null;
   }
 
-  private @Nullable Decision decide(
-      StoredInstance instance, Function<StoredSteps.Subject, @Nullable StoredInstance> stepOf) {
+  private @Nullable Decision decide(StoredInstance instance, StoredSteps.Finder stepOf) {
     if (plans.isAbandoned(instance.version, instance.id.rule(), owner, instance.id.epoch())) {
       return decision(instance, Verdict.UNDECIDED, Abandonments.REASON);
     }
@@ -231,7 +227,8 @@ final class Judge {
       return Optional.empty();
     }
     long epoch = instance.anchor();
-    var _ = gatherFacts(instance, steps.of(instance)::get, lastChanceOf(instance));
+    Map<StoredSteps.Subject, StoredInstance> ownSteps = steps.of(instance);
+    var _ = gatherFacts(instance, (subject, _) -> ownSteps.get(subject), lastChanceOf(instance));
     return known.awaited.isEmpty()
             || evaluator.forecast(instance.formula(), epoch, facts).isProved()
         ? Optional.empty()
@@ -239,16 +236,15 @@ final class Judge {
   }
 
   /** Returns its plan, with a lookup for each step that its matches call for. */
-  private RulePlan gatherFacts(
-      StoredInstance instance,
-      Function<StoredSteps.Subject, @Nullable StoredInstance> stepOf,
-      long last) {
+  private RulePlan gatherFacts(StoredInstance instance, StoredSteps.Finder stepOf, long last) {
     known.begin(instance, owner, last);
     RulePlan rule = instance.rule;
     int slot = rule.lookups().size();
     for (rule = rule.following(facts); slot < rule.lookups().size(); rule = rule.following(facts)) {
       for (; slot < rule.lookups().size(); slot++) {
-        StoredInstance step = stepOf.apply(steps.subjectOf(instance, rule.lookups().get(slot)));
+        long cause = rule.steps().causes().get(slot - rule.firstStep()).epoch();
+        StoredInstance step =
+            stepOf.find(steps.subjectOf(instance, rule.lookups().get(slot)), cause);
         if (step != null) {
           known.addStep(step, slot);
         }
@@ -293,8 +289,7 @@ final class Judge {
     }
   }
 
-  private void foldIfLarge(
-      StoredInstance instance, Function<StoredSteps.Subject, @Nullable StoredInstance> stepOf) {
+  private void foldIfLarge(StoredInstance instance, StoredSteps.Finder stepOf) {
     boolean isLarge =
         waiting.hasHorizon(instance)
             || matchesOf(instance)

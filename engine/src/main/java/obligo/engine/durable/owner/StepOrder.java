@@ -29,7 +29,7 @@ import obligo.protocol.InstanceId;
  *
  * <p>A step may read days that the journals have dropped, but only what lies near the match that
  * calls for it can matter. So it asks from its <b>floor</b> on: the {@link StepReach} before the
- * earliest match that could still have come.
+ * earliest match that could still have come. Earlier epochs are unknown to it.
  */
 public final class StepOrder {
   /** No instance has this entry. */

@@ -138,7 +138,7 @@ final class StoredFacts {
     AskedRows.Row early = forerunners.of(row.id);
     addCursors(row, lookup, slot, early);
     long first = Math.max(0, row.anchor() + lookup.first());
-    if (first < row.from(lookup) && lookup.query() instanceof Query.Events) {
+    if (first < row.from(lookup)) {
       facts.unasked(slot, first, row.from(lookup) - 1);
     }
     for (int at = 0; early == null && at < row.matches.size(); at++) {

@@ -8,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.LongStream;
 import obligo.engine.durable.rows.DurableContext;
 import obligo.engine.rules.StepReach;
@@ -25,6 +24,12 @@ import org.jspecify.annotations.Nullable;
 final class StoredSteps {
   /** What a step asks. The node is -1 unless a match gives the place. */
   record Subject(QueryName template, StoredInstance.Key key, int node) {}
+
+  /** Gives the row of a step, which a match of some epoch calls for. */
+  @FunctionalInterface
+  interface Finder {
+    @Nullable StoredInstance find(Subject subject, long causeEpoch);
+  }
 
   private final InstanceTable instances;
   private final AskedSources sources;
@@ -104,10 +109,9 @@ final class StoredSteps {
   /**
    * Finds an instance's steps among these, and adds those that are new. The caller puts their rows.
    */
-  Function<Subject, @Nullable StoredInstance> finder(
-      StoredInstance instance, Map<Subject, StoredInstance> steps) {
+  Finder finder(StoredInstance instance, Map<Subject, StoredInstance> steps) {
     if (instance.rule.steps().isEmpty()) {
-      return _ -> null;
+      return (_, _) -> null;
     }
     StepReach reach = reaches.computeIfAbsent(instance.rule, StepReach::new);
     Map<Integer, Long> floors = new HashMap<>(2);
@@ -119,7 +123,7 @@ final class StoredSteps {
           }
         };
     steps.values().forEach(noteFloor);
-    return subject ->
+    return (subject, causeEpoch) ->
         steps.computeIfAbsent(
             subject,
             _ -> {
@@ -127,7 +131,12 @@ final class StoredSteps {
               LongStream ofBinders =
                   reach.bindersOf(slot).stream()
                       .mapToLong(binder -> floors.getOrDefault(binder, Epochs.FOREVER));
-              StoredInstance row = add(instance, subject, order.floorOf(reach.epochs(), ofBinders));
+              // A late trigger, or a rule that started at once, may read what no journal must keep.
+              long floor =
+                  Math.min(
+                      order.floorOf(reach.epochs(), ofBinders) - instance.delay,
+                      causeEpoch - reach.epochs());
+              StoredInstance row = add(instance, subject, Math.max(0, floor));
               noteFloor.accept(row);
               return row;
             });
