@@ -17,25 +17,30 @@ record CoveredEpochs(
     List<RecordFile> files, List<String> writers, EpochTimes times, EpochOffset offset) {
   /** States begin here. This epoch may lack its start, but nothing after the first record. */
   long firstBegun() {
-    return Math.max(offset.firstEpoch(), offset.hasPast() ? times.epochAt(earliestMs(files)) : 0);
+    return Math.max(
+        offset.firstEpoch(),
+        offset.hasPast() ? times.epochAt(leastOf(files, RecordFile::earliestMs)) : 0);
   }
 
   /** The first that the files of every writer cover from its start. */
   long firstWhole() {
-    return Math.max(firstBegun(), offset.hasPast() ? times.epochAt(allBeginMs() - 1) + 1 : 0);
+    long wholeMs = allBeginMs(file -> file.earliestMs() + file.frayedMs());
+    return Math.max(firstBegun(), offset.hasPast() ? times.epochAt(wholeMs - 1) + 1 : 0);
   }
 
   /** A writer whose files begin in a later epoch may have changed states in those before this. */
   long statesUnknownBefore() {
-    return offset.hasPast() && times.epochAt(allBeginMs()) > firstBegun() ? firstWhole() : 0;
+    return offset.hasPast() && times.epochAt(allBeginMs(RecordFile::earliestMs)) > firstBegun()
+        ? firstWhole()
+        : 0;
   }
 
-  private long allBeginMs() {
-    return filesOfEachWriter().mapToLong(CoveredEpochs::earliestMs).max().orElseThrow();
+  private long allBeginMs(ToLongFunction<RecordFile> beginMs) {
+    return filesOfEachWriter().mapToLong(its -> leastOf(its, beginMs)).max().orElseThrow();
   }
 
-  private static long earliestMs(List<RecordFile> files) {
-    return files.stream().mapToLong(RecordFile::earliestMs).min().orElse(0);
+  private static long leastOf(List<RecordFile> files, ToLongFunction<RecordFile> timeMs) {
+    return files.stream().mapToLong(timeMs).min().orElse(0);
   }
 
   /**
@@ -47,7 +52,10 @@ record CoveredEpochs(
       return offset.firstEpoch();
     }
     ToLongFunction<RecordFile> latestMs =
-        writers.isEmpty() ? RecordFile::latestMs : file -> file.latestMsOf(node);
+        file ->
+            Math.min(
+                file.latestMs() - file.frayedMs(),
+                writers.isEmpty() ? Long.MAX_VALUE : file.latestMsOf(node));
     long untilMs =
         filesOfEachWriter()
             .mapToLong(its -> its.stream().mapToLong(latestMs).max().orElse(0))

@@ -80,7 +80,8 @@ record MissingFile(RecordFile earlier, RecordFile later) {
   }
 
   BadLines.Span span() {
-    return new BadLines.Span(earlier.latestMs() + 1, later.earliestMs() - 1);
+    return new BadLines.Span(
+        earlier.latestMs() - earlier.frayedMs() + 1, later.earliestMs() + later.frayedMs() - 1);
   }
 
   /** Files are numbered upwards or downwards, or named after times, with neither for the newest. */

@@ -96,6 +96,14 @@ record RecordFile(
                 bad));
   }
 
+  /**
+   * For so long at either end, some records may lie in the log's neighbouring file. One that is out
+   * of order by half its length was not written as time passed, and so was not cut from a log.
+   */
+  long frayedMs() {
+    return 2 * disorderMs < latestMs - earliestMs ? disorderMs : 0;
+  }
+
   /** A record that names no node shows how far the writer has come with them all. */
   long latestMsOf(int node) {
     return Math.max(

@@ -51,7 +51,7 @@ class TraceTest {
   @Test
   void lateAndRepeatedRecordsOfSeveralFilesGiveTheVerdictsOfTheSortedOnes() throws IOException {
     var sales = List.of(new StringBuilder(), new StringBuilder());
-    var payments = new StringBuilder("\ufeffn;type;ts\r\n;tick;" + NOON_MS + "\r\n");
+    var payments = new StringBuilder("\ufeffn;type;ts\r\n;tick;" + (NOON_MS - 8000) + "\r\n");
     for (int slot = 0; slot < 20_000; slot++) {
       // Every fiftieth comes 8 s late, and every hundredth comes on time too.
       for (int n :
@@ -70,7 +70,7 @@ class TraceTest {
     }
     write("trace/till/a.jsonl", sales.get(0).toString());
     write("trace/till/b.ndjson", sales.get(1) + "{'type': 'noise'}");
-    write("trace/Bank.CSV", payments + ";;\r\n");
+    write("trace/Bank.CSV", payments + ";tick;" + (NOON_MS + 200_000) + "\r\n;;\r\n");
 
     assertThat(new HashSet<>(backtest()))
         .isEqualTo(
@@ -227,6 +227,32 @@ class TraceTest {
     write("trace/bank/" + newer + ".jsonl", ticks(30_000, 50_000));
 
     assertThat(backtest()).containsExactly("250.0 " + verdict);
+  }
+
+  /** A payment of such a time may have been written just before a file began, or after it ended. */
+  @ParameterizedTest
+  @CsvSource({
+    "1000, undecided",
+    "3000, broken",
+    "18000, undecided",
+    "31000, undecided",
+    "45000, broken",
+    "48000, undecided"
+  })
+  void theEndsOfALogThatIsOutOfOrderAreUnknown(long saleMs, String verdict) throws IOException {
+    write("trace/till.jsonl", line("sale", 1, saleMs));
+    write("trace/bank/log.2.jsonl", ticks(3000, 0, 20_000));
+    write("trace/bank/log.jsonl", ticks(30_000, 50_000, 47_000));
+
+    assertThat(backtest()).containsExactly(saleMs / 100 + ".0 " + verdict);
+  }
+
+  @Test
+  void anExportThatIsNotSortedByTimeIsWholeAtItsEnds() throws IOException {
+    write("trace/till.jsonl", line("sale", 1, 0) + line("sale", 2, 18_000));
+    write("trace/bank.jsonl", ticks(20_000, 0, 10_000));
+
+    assertThat(backtest()).containsExactly("0.0 broken", "180.0 broken");
   }
 
   @Test
