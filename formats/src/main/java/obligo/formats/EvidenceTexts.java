@@ -72,8 +72,7 @@ public final class EvidenceTexts {
   }
 
   private static String cut(String text, int kept) {
-    boolean splitsAPair = kept > 0 && Character.isHighSurrogate(text.charAt(kept - 1));
-    return text.substring(0, splitsAPair ? kept - 1 : kept)
+    return Excerpts.startOf(text, kept)
         + "... ["
         + text.length()
         + " characters, sha256 "

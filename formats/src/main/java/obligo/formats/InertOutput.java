@@ -25,7 +25,8 @@ public final class InertOutput extends FilterOutputStream {
       Pattern.compile(
           "[\\x00-\\x08\\x0b-\\x1f\\x7f]|\\xc2[\\x80-\\x9f]|\\xe2\\x80[\\xa8-\\xae]|\\xe2\\x81[\\xa6-\\xa9]");
 
-  private InertOutput(OutputStream out) {
+  /** No character may be divided between two writes. */
+  public InertOutput(OutputStream out) {
     super(out);
   }
 

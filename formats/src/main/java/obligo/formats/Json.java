@@ -81,9 +81,7 @@ public final class Json {
 
   /** A stranger's text, fit to go in a complaint: quoted, escaped and short. */
   public static String quote(String text) {
-    String shown =
-        text.length() > MAX_QUOTED_CHARS ? text.substring(0, MAX_QUOTED_CHARS) + "..." : text;
-    return write(out -> out.writeString(shown));
+    return write(out -> out.writeString(Excerpts.of(text, MAX_QUOTED_CHARS)));
   }
 
   /** Jackson's complaint, without its advice to programmers. */

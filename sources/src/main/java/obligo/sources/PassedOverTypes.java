@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import obligo.formats.Excerpts;
 
 /**
  * The last epoch in which a source has passed over a record of each undeclared type, by the hash of
@@ -32,7 +33,7 @@ public final class PassedOverTypes {
   /** Only for the operator to read. Records that are mapped have no type. */
   void noteName(String type) {
     if (!type.isEmpty()) {
-      latestNames.addLast(type.substring(0, Math.min(type.length(), MOST_CHARS_OF_A_NAME)));
+      latestNames.addLast(Excerpts.of(type, MOST_CHARS_OF_A_NAME));
     }
     if (latestNames.size() > MOST_NAMES) {
       latestNames.removeFirst();

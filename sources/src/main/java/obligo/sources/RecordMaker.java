@@ -18,6 +18,7 @@ import obligo.formats.AddedTypes;
 import obligo.formats.BatchBytes;
 import obligo.formats.ByteWriter;
 import obligo.formats.EventJson;
+import obligo.formats.Excerpts;
 import obligo.formats.Json;
 import obligo.formats.NotDeclared;
 import obligo.formats.Vocabulary;
@@ -234,7 +235,7 @@ public final class RecordMaker {
             ? null
             : SourceRecord.Id.of(hasher.hashStream().putLong(timeNs).putLong(-1).get());
     return SourceRecord.bad(
-        why.length() > MOST_CHARS_OF_A_FLAW ? why.substring(0, MOST_CHARS_OF_A_FLAW) + "..." : why,
+        Excerpts.of(why, MOST_CHARS_OF_A_FLAW),
         timeNs,
         id,
         Math.max(SourceRecord.NO_NODE, node == null ? SourceRecord.NO_NODE : memberCalled(node)));

@@ -79,6 +79,15 @@ class BadRecordsTest {
   }
 
   @Test
+  void aLongNameIsCutBetweenItsCharactersAndSaysSo() {
+    String emoji = Character.toString(0x1F600);
+    var node = new TestNode("'time': '/ts', 'unit': 'ms', 'lateness': '1s', 'writers': ['w']");
+    node.post("w", "{'type': 'a" + emoji.repeat(100) + "'}");
+
+    assertThat(node.status().passedOverTypes()).containsExactly("a" + emoji.repeat(39) + "...");
+  }
+
+  @Test
   void aLateOneIsCountedAsLateAndLeavesAGapInTheFirstOpenEpoch() {
     var node = new TestNode(GUESSED);
     tickUntil(3000, node);

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import obligo.formats.Excerpts;
 import obligo.formats.Json;
 import obligo.model.BadInput;
 import tools.jackson.core.JsonGenerator;
@@ -86,8 +87,9 @@ final class Alertmanagers implements AutoCloseable {
                 answer.statusCode() == 200
                     ? Optional.<String>empty()
                     : Optional.of(
-                        "%s answers %d: %.200s"
-                            .formatted(url, answer.statusCode(), answer.body().strip())))
+                        "%s answers %d: %s"
+                            .formatted(
+                                url, answer.statusCode(), Excerpts.of(answer.body().strip(), 200))))
         .exceptionally(_ -> Optional.of(url + " does not answer"));
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import obligo.client.LoggedVerdict;
+import obligo.formats.Excerpts;
 import obligo.node.watch.RuleCatalog;
 import org.jspecify.annotations.Nullable;
 
@@ -135,7 +136,7 @@ record Episode(
             + (verdict.index().isPresent() ? ", index " + verdict.index().getAsInt() : "");
     String trigger =
         verdict.trigger().entrySet().stream()
-            .map(field -> "%s=%.64s".formatted(field.getKey(), field.getValue()))
+            .map(field -> field.getKey() + "=" + Excerpts.of(String.valueOf(field.getValue()), 64))
             .collect(joining(" "));
     return instance
         + verdict.reason().map(reason -> ": " + reason).orElse("")

@@ -13,6 +13,7 @@ import obligo.cli.StandardOutput;
 import obligo.cli.Subcommand;
 import obligo.cli.TypedTime;
 import obligo.client.Subscriber;
+import obligo.formats.InertOutput;
 import obligo.formats.VerdictQuery;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -65,7 +66,7 @@ public final class VerdictsCommand implements Subcommand {
     Consumer<String> warnings = System.err::println;
     try (var subscriber = new Subscriber(cluster.endpoints(), query, warnings)) {
       // System.out would hide that its reader has gone, and "--follow | head" would never end.
-      subscriber.printTo(new FileOutputStream(FileDescriptor.out));
+      subscriber.printTo(new InertOutput(new FileOutputStream(FileDescriptor.out)));
     } catch (UncheckedIOException e) {
       if (!StandardOutput.readerHasLeft(e)) {
         throw e;

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import obligo.formats.Excerpts;
 import obligo.node.host.Host;
 import obligo.node.host.NodeSource;
 import obligo.sources.RefusedPost;
@@ -79,7 +80,7 @@ final class RefusalNotices {
     boolean isFirst = !untold.containsKey(sender);
     if (!isFirst || sender.isChecked || untold.size() < MOST_WITH_UNCHECKED_TOKENS) {
       UntoldRefusals refusals = untold.computeIfAbsent(sender, _ -> new UntoldRefusals(room()));
-      refusals.add(why.substring(0, Math.min(why.length(), LONGEST_REASON)), post);
+      refusals.add(Excerpts.of(why, LONGEST_REASON), post);
       if (isFirst) {
         Thread.startVirtualThread(() -> tellAll(sender, refusals, tried));
         return tried;

@@ -97,6 +97,27 @@ class RealProcessesTest {
     assertThat(up.waitFor()).isZero();
   }
 
+  @Test
+  void aControlCharacterInATriggerDoesNotReachTheTerminal() throws Exception {
+    Path folder = scratch.resolve("rules");
+    Files.createDirectories(folder.resolve("trace"));
+    Files.writeString(folder.resolve("topology.json"), "{\"nodes\": [\"n\"]}");
+    Files.writeString(
+        folder.resolve("rules.obl"), "event a(t: text) rule r on e: a at n expect not a at n");
+    Files.writeString(
+        folder.resolve("trace/n.jsonl"),
+        "{\"node\": \"n\", \"epoch\": 0, \"events\": [{\"type\": \"a\", \"t\": \"x\177\"}]}\n");
+    Path data = scratch.resolve("cluster");
+    commands.up(folder, data);
+    commands.run("feed", folder, "--data", data, "--close");
+    Connection.to(new DataFolder(data)).awaitSettled(() -> {});
+
+    String line = commands.run("verdicts", "--data", data).getFirst();
+
+    assertThat(line).doesNotContain("\177");
+    assertThat(Json.parse(line).get("trigger").get("t").text()).isEqualTo("x\177");
+  }
+
   private static List<Path> openToOthers(Path folder) throws IOException {
     try (var files = Files.walk(folder)) {
       List<Path> open = new ArrayList<>();
