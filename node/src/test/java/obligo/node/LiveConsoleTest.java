@@ -8,6 +8,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Timetable;
 import org.junit.jupiter.api.AutoClose;
@@ -90,6 +91,37 @@ class LiveConsoleTest {
   @Test
   void aChosenTimeThatWasClearShowsTheNextBreakSoon() {
     seesAnAllClearAndThenTheNextBreak();
+  }
+
+  /**
+   * The event is of an earlier epoch, so only the time of its verdict's coming places it. A leader
+   * that has just stalled cannot tell that time, and gets another try.
+   */
+  @Test
+  void aPeriodHasAVerdictThatWasLoggedASecondAfterItsStart() {
+    Await.until("the clock is ahead", () -> System.currentTimeMillis() > 100 * epoch + 2000);
+    var period = new AtomicReference<>("");
+    Await.until(
+        "a verdict is dated",
+        () -> {
+          period.set("by=log&since=" + breakARuleASecondAfter());
+          return cluster.get("c", "/v1/failures?" + period).body().contains("sold");
+        });
+
+    browser.go("#/broken/" + period);
+
+    browser.sees(".feed li:first-child", "id" + sales);
+  }
+
+  /** Both are early in ten whole seconds, so a coarser clock could not tell them apart. */
+  private Instant breakARuleASecondAfter() {
+    Await.until("it is early", () -> (Instant.now().getEpochSecond() - 1) % 10 < 4);
+    Instant since = Instant.now();
+    Await.until("a second passes", () -> Instant.now().isAfter(since.plusSeconds(1)));
+    breakARule();
+    Await.until(
+        "it is logged", () -> cluster.get("c", "/v1/verdicts").body().lines().count() > sales);
+    return since;
   }
 
   private void seesAnAllClearAndThenTheNextBreak() {

@@ -1,27 +1,28 @@
 package obligo.node.host;
 
-import java.util.Map;
-import java.util.NavigableMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.Optional;
-import java.util.TreeMap;
 import obligo.storage.ReplicaStatus;
 import obligo.storage.ReplicaStatus.Phase;
 
 /** When a replica has seen its partition grow, since the log itself has no times of logging. */
 public final class LogGrowth {
-  private static final long STEP_MS = 10_000;
+  private static final long STEP_MS = 1000;
 
   /** It looks every second, so a longer time between two looks was a pause. */
   private static final long LONGEST_LOOK_MS = 3000;
 
   /** Over a day of steady growth. */
-  private static final int MOST_STEPS = 10_000;
+  private static final int MOST_STEPS = 100_000;
 
-  /** The log's end before it grew, by the step in which it did. */
-  private final NavigableMap<Long, Long> endsBefore = new TreeMap<>();
+  private static final int DROPPED_AT_ONCE = 1000;
 
-  /** The same the other way round. */
-  private final NavigableMap<Long, Long> stepsFrom = new TreeMap<>();
+  /** The steps in which the log grew, in ascending order. */
+  private final LongArrayList steps = new LongArrayList();
+
+  /** For each of those, the log's end before it did. These ascend too. */
+  private final LongArrayList endsBefore = new LongArrayList();
 
   private long end = Long.MAX_VALUE;
   private long notedMs;
@@ -47,28 +48,40 @@ public final class LogGrowth {
     boolean isUpToDate =
         isServing && !isAway && (status.phase() == Phase.LEADING || nowMs >= catchingUpUntilMs);
     long step = (isUpToDate && upToDateMs == notedMs ? nowMs : upToDateMs) / STEP_MS;
-    if (isServing && newEnd > end && endsBefore.putIfAbsent(step, end) == null) {
-      stepsFrom.put(end, step);
+    if (isServing && newEnd > end && comesLast(step, steps) && comesLast(end, endsBefore)) {
+      steps.add(step);
+      endsBefore.add(end);
     }
     notedMs = nowMs;
     if (isUpToDate) {
       upToDateMs = nowMs;
       catchingUpUntilMs = 0;
     }
-    if (endsBefore.size() > MOST_STEPS) {
-      stepsFrom.remove(endsBefore.pollFirstEntry().getValue());
+    if (steps.size() > MOST_STEPS) {
+      steps.removeElements(0, DROPPED_AT_ONCE);
+      endsBefore.removeElements(0, DROPPED_AT_ONCE);
     }
     end = isServing ? newEnd : Long.MAX_VALUE;
   }
 
   /** Every verdict from this number on was logged since then. Earlier ones may have been. */
   public synchronized long firstLoggedSince(long timeMs) {
-    Map.Entry<Long, Long> first = endsBefore.ceilingEntry(Math.ceilDiv(timeMs, STEP_MS));
-    return first == null ? Long.MAX_VALUE : first.getValue();
+    int first = countBelow(Math.ceilDiv(timeMs, STEP_MS), steps);
+    return first == steps.size() ? Long.MAX_VALUE : endsBefore.getLong(first);
   }
 
-  /** A time before which that verdict was not logged. It is in steps, so that replicas agree. */
+  /** A time before which that verdict was not logged, but for the second between two looks. */
   public synchronized Optional<Long> notLoggedBeforeMs(long verdict) {
-    return Optional.ofNullable(stepsFrom.floorEntry(verdict)).map(it -> it.getValue() * STEP_MS);
+    int last = countBelow(verdict + 1, endsBefore) - 1;
+    return last < 0 ? Optional.empty() : Optional.of(steps.getLong(last) * STEP_MS);
+  }
+
+  private static boolean comesLast(long value, LongArrayList ascending) {
+    return countBelow(value, ascending) == ascending.size();
+  }
+
+  private static int countBelow(long value, LongArrayList ascending) {
+    int at = Arrays.binarySearch(ascending.elements(), 0, ascending.size(), value);
+    return at < 0 ? -at - 1 : at;
   }
 }

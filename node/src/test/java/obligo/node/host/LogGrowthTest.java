@@ -3,7 +3,6 @@ package obligo.node.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.OptionalInt;
-import obligo.golden.KnownBug;
 import obligo.storage.ReplicaStatus;
 import obligo.storage.ReplicaStatus.Phase;
 import org.junit.jupiter.api.Test;
@@ -39,15 +38,34 @@ class LogGrowthTest {
     keepUp(FOLLOWING, 100, 120);
     keepUp(FOLLOWING, 130, 160);
 
-    assertThat(growth.notLoggedBeforeMs(155)).contains(150_000L);
+    assertThat(growth.notLoggedBeforeMs(155)).contains(156_000L);
   }
 
   @Test
-  @KnownBug(value = "K61", fails = "110000L")
   void aVerdictIsDatedToWithinTwoSeconds() {
     keepUp(LEADING, 100, 120);
 
     assertThat(growth.notLoggedBeforeMs(118).orElseThrow()).isGreaterThanOrEqualTo(116_000);
+  }
+
+  @Test
+  void soIsOneOfYesterday() {
+    keepUp(LEADING, 100, 200_000);
+
+    assertThat(growth.notLoggedBeforeMs(110_004)).contains(110_005_000L);
+    assertThat(growth.firstLoggedSince(110_005_000)).isEqualTo(110_004);
+    assertThat(growth.notLoggedBeforeMs(1000)).as("of the day before").isEmpty();
+  }
+
+  @Test
+  void aClockThatIsSetBackLeavesEarlierVerdictsTheirTimes() {
+    keepUp(LEADING, 100, 120);
+    for (long end = 121; end < 200; end++) {
+      growth.note(LEADING, end, 1000 * (end - 60));
+    }
+
+    assertThat(growth.notLoggedBeforeMs(110)).contains(111_000L);
+    assertThat(growth.firstLoggedSince(111_000)).isEqualTo(110);
   }
 
   private void catchUpAndLead() {
