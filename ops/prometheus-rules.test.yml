@@ -52,6 +52,25 @@ tests:
         eval_time: 9m
         exp_samples: [{labels: '{statistic="p99"}', value: 0.25}]
 
+  - name: nor does it hide the delay of a rule that reads only a quicker source
+    interval: 30s
+    input_series:
+      - {series: 'obligo_ledger_origin_seconds{node="a"}', values: 1000x20}
+      - {series: 'obligo_ledger_origin_seconds{node="quick"}', values: 1001x20}
+      - {series: 'obligo_ledger_origin_seconds{node="patient"}', values: 1009x20}
+      - {series: 'obligo_tier_ledger_origin_seconds{node="a", tier="-1"}', values: 1000x20}
+      - {series: 'obligo_tier_ledger_origin_seconds{node="a", tier="1000"}', values: 1000x20}
+      - {series: 'obligo_tier_ledger_origin_seconds{node="quick", tier="1000"}', values: 1001x20}
+      - {series: 'obligo_source_lateness_seconds{node="quick"}', values: 1x20}
+      - {series: 'obligo_source_lateness_seconds{node="patient"}', values: 10x20}
+      - {series: 'obligo_verdict_origin_seconds{partition="0", statistic="p99"}', values: 1009.25x20}
+      - {series: 'obligo_tier_verdict_origin_seconds{partition="0", statistic="p99", tier="-1"}', values: 1000.125x20}
+      - {series: 'obligo_tier_verdict_origin_seconds{partition="0", statistic="p99", tier="1000"}', values: 1005x20}
+    promql_expr_test:
+      - expr: obligo:delay_seconds:estimate + 0
+        eval_time: 9m
+        exp_samples: [{labels: '{statistic="p99"}', value: 4}]
+
   - name: each trouble raises its alert
     interval: 30s
     input_series:

@@ -18,12 +18,16 @@ groups:
             / sum(rate(obligo_estimated_lean_central_bytes_total[1m]))
 
       # An epoch ends when the median ledger ends it, but not before every source has, by its own lateness.
+      # Verdicts that read only sources with a shorter lateness, or none, are also timed by those nodes alone: their tier.
       - record: obligo:delay_seconds:estimate
         expr: |
-          clamp_min(
-            max by (statistic) (obligo_verdict_origin_seconds)
+          clamp_min(max by (statistic) (
+            (max by (statistic) (obligo_verdict_origin_seconds)
               - scalar(max(quantile(0.5, obligo_ledger_origin_seconds)
-                or (obligo_ledger_origin_seconds and on (node) obligo_source_lateness_seconds))), 0)
+                or (obligo_ledger_origin_seconds and on (node) obligo_source_lateness_seconds))))
+            or (max by (statistic, tier) (obligo_tier_verdict_origin_seconds)
+              - on (tier) group_left max by (tier) (quantile by (tier) (0.5, obligo_tier_ledger_origin_seconds)
+                or (obligo_tier_ledger_origin_seconds and on (node) obligo_source_lateness_seconds)))), 0)
 
   - name: obligo-alerts
     rules:

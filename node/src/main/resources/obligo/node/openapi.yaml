@@ -1478,6 +1478,13 @@ components:
                   history: {type: integer}
               counts: {$ref: "#/components/schemas/Counts"}
               origins: {$ref: "#/components/schemas/Percentiles"}
+              lower_tiers:
+                type: array
+                description: The same of the verdicts that read no source with a lateness of over `tier` milliseconds, or none at all if that is -1.
+                items:
+                  type: object
+                  required: [tier, origins]
+                  properties: {tier: {type: integer, format: int64}, origins: {$ref: "#/components/schemas/Percentiles"}}
 
     Phase: {type: string, enum: [down, at_gate, catching_up, following, leading]}
     ByRule: {type: object, description: Numbers of instances by the name of their rule., additionalProperties: {type: integer, format: int64}}

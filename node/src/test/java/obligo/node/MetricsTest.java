@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import obligo.golden.Installed;
 import org.junit.jupiter.api.BeforeAll;
@@ -31,7 +32,8 @@ class MetricsTest {
 
   /** In PromQL, what is left of the words once labels, ranges, functions and operators are gone. */
   private static final Pattern NOT_A_METRIC =
-      Pattern.compile("\\{.*?}|\\[.*?]|\\w+ (by|on) \\(.*?\\)|\\w+\\(|\\b(and|or|unless)\\b");
+      Pattern.compile(
+          "\\{.*?}|\\[.*?]|(\\w+ )?(by|on) \\(.*?\\)|\\w+\\(|\\b(and|or|unless|group_left)\\b");
 
   private final List<String> scrapes = new ArrayList<>();
   private final JsonNode rules = new YAMLMapper().readTree(OPS.resolve("prometheus-rules.yml"));
@@ -52,7 +54,32 @@ class MetricsTest {
           "a source has samples",
           () -> cluster.get("a", "/metrics").body().contains("\nobligo_source_"));
       scrapes.add(cluster.get("a", "/metrics").body());
+      scrapeTheTierOfLedgers(cluster);
     }
+  }
+
+  /** An instance of b reads only b, and so waits for no source. */
+  private void scrapeTheTierOfLedgers(LocalServers cluster) {
+    long first = cluster.deployment().settings().timetable().firstEpoch();
+    var epochs = LongStream.iterate(first, epoch -> epoch + 1).iterator();
+    String hub = cluster.deployment().seats(cluster.deployment().layout().hubOf(1)).getFirst();
+    String batch = "{'node':'b','epoch':%d,'events':[{'type':'ask','id':1}]}";
+    Await.until(
+        "a verdict is timed in its tier",
+        () -> {
+          var _ = cluster.postToLeader(batch.formatted(epochs.nextLong()));
+          String scrape = cluster.get(hub, "/metrics").body();
+          return scrape.contains("\nobligo_tier_verdict_origin") && scrapes.add(scrape);
+        });
+    scrapes.add(cluster.get("b", "/metrics").body());
+  }
+
+  @Test
+  void aLedgerAndTheVerdictsThatReadOnlyItHaveOneTier() {
+    assertThat(samples().filter(sample -> sample.startsWith("obligo_tier_")))
+        .allMatch(sample -> sample.contains("tier=\"-1\""))
+        .anyMatch(sample -> sample.contains("node=\"b\""))
+        .noneMatch(sample -> sample.contains("node=\"a\""));
   }
 
   @Test

@@ -52,6 +52,7 @@ public final class PartitionReplica extends Replica {
   private final LogGrowth growth = new LogGrowth();
   private final AtomicInteger versionPrepared = new AtomicInteger();
   private final VerdictCounter tally;
+  private final CoreWaits waits;
   private final RestoreCheck checked = new RestoreCheck();
 
   /** Those of its latest monitor. */
@@ -70,6 +71,7 @@ public final class PartitionReplica extends Replica {
       ControlCalls control,
       CoreWaits waits) {
     super(cluster, address, settings.tuning(), store, heap);
+    this.waits = waits;
     log =
         store.openPartition(
             group(),
@@ -248,11 +250,12 @@ public final class PartitionReplica extends Replica {
     return tally.byRule();
   }
 
-  /** The verdicts of the whole partition. After a failover, a long log takes several calls. */
+  /** The verdicts of the whole partition. After a restart, a long log takes a while to count. */
   public RuleCounts counts() {
     tend();
     long untilNanos = System.nanoTime() + COUNTING_NANOS;
     RuleCounts counted = tally.ofTheWholeLog(name(), () -> untilNanos - System.nanoTime() > 0);
+    tally.countTheRestAside(this::leading, waits::usuallyHasRoom);
     List<String> missing = new ArrayList<>(counted.missing());
     verdictsMissingBefore()
         .ifPresent(it -> missing.add("what %s has lost before epoch %d".formatted(name(), it)));
@@ -268,7 +271,8 @@ public final class PartitionReplica extends Replica {
         log.end(),
         log.beforeEnd(RECENT_VERDICTS),
         counts,
-        tally.origins().orElse(null));
+        tally.origins().orElse(null),
+        tally.originsOfLowerTiers());
   }
 
   @Override
@@ -304,7 +308,7 @@ public final class PartitionReplica extends Replica {
     if (versionPrepared.getAndSet(newest.number()) != newest.number()) {
       Spare.THREAD.execute(() -> cluster.prepare(newest));
     }
-    tally.catchUp(this::leading);
+    tally.catchUp(this::leading, cluster.sources());
   }
 
   @Override

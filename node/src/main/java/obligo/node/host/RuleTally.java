@@ -3,8 +3,9 @@ package obligo.node.host;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.function.LongConsumer;
+import obligo.language.Rule;
 import obligo.language.Rulebook;
 import obligo.model.EpochOffset;
 import obligo.model.Reclaimable;
@@ -17,13 +18,18 @@ import org.jspecify.annotations.Nullable;
 final class RuleTally {
   private static final int KINDS = Verdict.values().length;
 
+  /** Is told of each verdict whose rule fixes when it became decidable. */
+  interface Timer {
+    void time(Rule rule, int node, long decidableEpoch);
+  }
+
   /**
    * What the rules' numbers mean in one version.
    *
    * @param decidableAfter at {@code rule * KINDS + verdict}, for the version's own rules
    */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Tables(long[][] countsByRule, long[] decidableAfter) {}
+  private record Tables(long[][] countsByRule, long[] decidableAfter, List<Rule> rules) {}
 
   private final EpochOffset offset;
 
@@ -36,10 +42,9 @@ final class RuleTally {
     this.offset = offset;
   }
 
-  /** {@code decidableAt} is told of each verdict whose rule fixes when it became decidable. */
-  VerdictSink counter(Rulebook rulebook, LongConsumer decidableAt) {
+  VerdictSink counter(Rulebook rulebook, Timer timer) {
     @Nullable Tables[] inUse = new Tables[rulebook.version()];
-    return (rule, _, epoch, _, verdict, _) -> {
+    return (rule, node, epoch, _, verdict, _) -> {
       Rulebook.Version version = rulebook.inForceAt(offset.internal(epoch));
       Tables tables = inUse[version.number() - 1];
       if (tables == null) {
@@ -51,7 +56,7 @@ final class RuleTally {
       long after =
           at < tables.decidableAfter.length ? tables.decidableAfter[at] : Stopwatch.UNKNOWN;
       if (after != Stopwatch.UNKNOWN) {
-        decidableAt.accept(epoch + after);
+        timer.time(tables.rules.get(rule), node, epoch + after);
       }
     };
   }
@@ -67,7 +72,8 @@ final class RuleTally {
         version.ruleNames().stream()
             .map(name -> counts.computeIfAbsent(name, _ -> new long[KINDS]))
             .toArray(long[][]::new),
-        Stopwatch.decidableAfter(version.ruleSet().rules()));
+        Stopwatch.decidableAfter(version.ruleSet().rules()),
+        version.ruleSet().rules());
   }
 
   /** A count for each verdict. */

@@ -1,14 +1,16 @@
 package obligo.node.host;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import obligo.formats.VerdictBlock;
-import obligo.model.BadInput;
 import obligo.model.EpochOffset;
 import obligo.model.VerdictSink;
 import obligo.storage.LogPartition;
@@ -16,9 +18,14 @@ import obligo.storage.StoredBlock;
 
 /**
  * The verdicts that a {@link VerdictCounter} has passed over, because they were logged before its
- * process started or under another leader. They are read only when somebody wants them counted.
+ * process started or under another leader. They are read only once somebody wants them counted.
  */
 final class SkippedVerdicts {
+  private static final String UNDER_WAY = "it is still being counted";
+  private static final Duration TURN = Duration.ofMillis(100);
+  private static final Duration REST_WITH_ROOM = Duration.ofMillis(20);
+  private static final Duration REST_WITH_NONE = Duration.ofMillis(900);
+
   private record Range(long from, long end) {}
 
   private final LogPartition log;
@@ -27,6 +34,7 @@ final class SkippedVerdicts {
   /** The newest come last, and are counted first. */
   private final Deque<Range> unread = new ConcurrentLinkedDeque<>();
 
+  private final AtomicBoolean isCountingAside = new AtomicBoolean();
   private boolean wereDeleted;
 
   SkippedVerdicts(LogPartition log, EpochOffset offset) {
@@ -41,18 +49,42 @@ final class SkippedVerdicts {
     }
   }
 
+  /**
+   * Counts the rest on a thread of its own, while it is wanted and can be read. That mostly rests
+   * while the process has no processor time to spare.
+   */
+  void countAside(BooleanSupplier isWanted, BooleanSupplier hasRoom) {
+    if (unread.isEmpty() || isCountingAside.getAndSet(true)) {
+      return;
+    }
+    Runnable counting =
+        () -> {
+          while (isWanted.getAsBoolean() && isSomeLeftAfterATurn()) {
+            LockSupport.parkNanos(
+                (hasRoom.getAsBoolean() ? REST_WITH_ROOM : REST_WITH_NONE).toNanos());
+          }
+          isCountingAside.set(false);
+        };
+    Thread.ofPlatform().name("counts").daemon().start(counting);
+  }
+
+  private boolean isSomeLeftAfterATurn() {
+    long untilNanos = System.nanoTime() + TURN.toNanos();
+    return count(() -> untilNanos - System.nanoTime() > 0).equals(Optional.of(UNDER_WAY));
+  }
+
   /** Goes on counting. Returns why some are left out, if any are. */
   synchronized Optional<String> count(BooleanSupplier mayGoOn) {
     while (!unread.isEmpty()) {
       if (!mayGoOn.getAsBoolean()) {
-        return Optional.of("it is still being counted");
+        return Optional.of(UNDER_WAY);
       }
       Range range = unread.removeLast();
       long from = Math.max(range.from, log.first());
       wereDeleted |= from > range.from;
       try {
         add(from < range.end ? countSome(from, range.end) : from, range.end);
-      } catch (IOException | BadInput unreadable) {
+      } catch (IOException | RuntimeException unreadable) {
         unread.addFirst(range);
         return Optional.of("it could not be read: " + unreadable.getMessage());
       }
@@ -66,7 +98,7 @@ final class SkippedVerdicts {
     if (blocks.isEmpty()) {
       throw new IOException("this replica lacks verdict " + from);
     }
-    VerdictSink counter = tally.counter(log.rulebook(), _ -> {});
+    VerdictSink counter = tally.counter(log.rulebook(), (_, _, _) -> {});
     for (StoredBlock block : blocks) {
       var whole = new VerdictBlock(block.bytes());
       wereDeleted |= whole.count() < whole.span();

@@ -11,9 +11,12 @@ import obligo.formats.VerdictFilter;
 import obligo.model.BadInput;
 import obligo.model.EpochOffset;
 import obligo.model.VerdictSink;
+import obligo.node.report.Activity;
 import obligo.node.report.Activity.Percentiles;
 import obligo.node.watch.RuleCounts;
 import obligo.node.watch.Stopwatch;
+import obligo.node.watch.Tiers;
+import obligo.sources.Sources;
 import obligo.storage.LogPartition;
 import obligo.storage.StoredBlock;
 import org.slf4j.Logger;
@@ -54,6 +57,10 @@ final class VerdictCounter {
     return stopwatch.origins(System.currentTimeMillis());
   }
 
+  synchronized List<Activity.Tier> originsOfLowerTiers() {
+    return stopwatch.originsOfLowerTiers(System.currentTimeMillis());
+  }
+
   /** Goes on from the log's end: what came before, another leader has counted. */
   synchronized void resume() {
     if (next.get() == SUSPENDED) {
@@ -67,7 +74,7 @@ final class VerdictCounter {
    * Counts the verdicts that this replica proposed. Its last may be logged after it has lost the
    * lead, so it stops reading only once it has come to another's.
    */
-  synchronized void catchUp(BooleanSupplier leads) {
+  synchronized void catchUp(BooleanSupplier leads, Sources sources) {
     long end = log.end();
     try {
       while (next.get() != SUSPENDED && next.get() < end) {
@@ -75,7 +82,11 @@ final class VerdictCounter {
         if (blocks.isEmpty()) {
           return;
         }
-        VerdictSink counter = proposed.counter(log.rulebook(), stopwatch::verdict);
+        var tiers = new Tiers(sources);
+        VerdictSink counter =
+            proposed.counter(
+                log.rulebook(),
+                (rule, node, epoch) -> stopwatch.verdict(epoch, tiers.of(rule, node)));
         for (StoredBlock block : blocks) {
           int skip = (int) (next.getAndSet(block.end()) - block.first());
           if (log.wasProposedHere(block.first())) {
@@ -109,6 +120,11 @@ final class VerdictCounter {
   /** The same by rule. */
   synchronized Map<String, long[]> byRule() {
     return proposed.byRule();
+  }
+
+  /** See {@link SkippedVerdicts#countAside}. */
+  void countTheRestAside(BooleanSupplier isWanted, BooleanSupplier hasRoom) {
+    skipped.countAside(isWanted, hasRoom);
   }
 
   /**

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import obligo.formats.VerdictJson;
 import obligo.model.Verdict;
 import obligo.node.host.Depth;
@@ -30,6 +31,7 @@ import obligo.node.link.Traffic;
 import obligo.node.report.Activity;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.Trouble;
+import obligo.node.watch.Tiers;
 import obligo.sources.RecordCounts;
 import obligo.sources.SourceStatus;
 import obligo.storage.DiskHealth;
@@ -104,6 +106,12 @@ final class Metrics {
         "obligo_ledger_origin_seconds", "When the last epoch ended, less all epochs' length."),
     VERDICT_ORIGIN(
         "obligo_verdict_origin_seconds", "The same for verdicts; the difference is their delay."),
+    TIER_LEDGER_ORIGIN(
+        "obligo_tier_ledger_origin_seconds",
+        "A node's origin, in each lower tier that may read it."),
+    TIER_VERDICT_ORIGIN(
+        "obligo_tier_verdict_origin_seconds",
+        "That of the verdicts that read no source with a lateness of over the tier's milliseconds."),
     RSS("process_resident_memory_bytes", "Resident memory."),
     MAX_RSS("obligo_peak_resident_memory_bytes", "The most resident memory so far."),
     HEAP("obligo_heap_used_bytes", "The heap in use, garbage included.");
@@ -155,7 +163,7 @@ final class Metrics {
 
   private String textOf(ProcessReport report) {
     Reading reading = new Reading();
-    reading.process(report);
+    reading.process(report, new Tiers(host.cluster().sources()));
     host.replicas().forEach(reading::replica);
     host.diskHealth().ifPresent(reading::disk);
     reading.add(Gauged.ALERTER, host.alerter().isFresh() ? 1 : 0);
@@ -183,7 +191,7 @@ final class Metrics {
      */
     final StringBuilder byRule = new StringBuilder();
 
-    void process(ProcessReport report) {
+    void process(ProcessReport report, Tiers tiers) {
       add(Counted.CPU, report.cpuS());
       add(Gauged.RSS, report.rssMib() * MIB);
       add(Gauged.MAX_RSS, report.maxRssMib() * MIB);
@@ -200,17 +208,28 @@ final class Metrics {
           .forEach(labels -> add(Gauged.TROUBLE, 1, labels.toArray(String[]::new)));
       Activity activity = report.activity();
       if (activity != null) {
-        activity.nodes().forEach(this::intake);
+        activity
+            .nodes()
+            .forEach(node -> intake(node, tiers.lowerFrom(Tiers.ofNode(node.node(), report))));
         activity.partitions().forEach(this::output);
       }
     }
 
-    private void intake(Activity.Intake node) {
+    private void intake(Activity.Intake node, List<Long> tiers) {
       add(Counted.CENTRAL, node.centralBytes(), "node", node.node());
       add(Counted.BARE, node.bareEvents(), "node", node.node());
       add(Counted.LEAN, node.leanCentralBytes(), "node", node.node());
       if (node.originMs() != null) {
         add(Gauged.LEDGER_ORIGIN, node.originMs() / 1e3, "node", node.node());
+        for (Long tier : tiers) {
+          add(
+              Gauged.TIER_LEDGER_ORIGIN,
+              node.originMs() / 1e3,
+              "node",
+              node.node(),
+              "tier",
+              tier.toString());
+        }
       }
     }
 
@@ -218,10 +237,19 @@ final class Metrics {
     private void output(Activity.Output log) {
       Activity.Percentiles origins = log.origins();
       String partition = String.valueOf(log.partition());
-      double p99 = origins == null ? Double.NaN : origins.p99() / 1e3;
-      double max = origins == null ? Double.NaN : origins.max() / 1e3;
-      add(Gauged.VERDICT_ORIGIN, p99, "partition", partition, "statistic", "p99");
-      add(Gauged.VERDICT_ORIGIN, max, "partition", partition, "statistic", "max");
+      Map<String, ToLongFunction<Activity.Percentiles>> statistics =
+          Map.of("p99", Activity.Percentiles::p99, "max", Activity.Percentiles::max);
+      statistics.forEach(
+          (name, statistic) -> {
+            double seconds = origins == null ? Double.NaN : statistic.applyAsLong(origins) / 1e3;
+            add(Gauged.VERDICT_ORIGIN, seconds, "partition", partition, "statistic", name);
+            for (Activity.Tier each : log.lowerTiers()) {
+              String[] labels = {
+                "partition", partition, "statistic", name, "tier", "" + each.tier()
+              };
+              add(Gauged.TIER_VERDICT_ORIGIN, statistic.applyAsLong(each.origins()) / 1e3, labels);
+            }
+          });
     }
 
     private void traffic(String kind, Traffic traffic) {

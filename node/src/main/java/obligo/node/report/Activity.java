@@ -1,5 +1,7 @@
 package obligo.node.report;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import obligo.formats.LogPosition;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,7 @@ public record Activity(List<Intake> nodes, List<Output> partitions) {
    * @param end the number of the next
    * @param recent a little before the end, where the console begins to read
    * @param origins of the last few seconds' verdicts, if any could be timed
+   * @param lowerTiers the same of those that wait for none of the sources with the longest lateness
    */
   public record Output(
       int partition,
@@ -41,7 +44,11 @@ public record Activity(List<Intake> nodes, List<Output> partitions) {
       long end,
       LogPosition recent,
       Counts counts,
-      @Nullable Percentiles origins) {}
+      @Nullable Percentiles origins,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<Tier> lowerTiers) {}
+
+  /** The origins of the verdicts of one of the {@link obligo.node.watch.Tiers}. */
+  public record Tier(long tier, Percentiles origins) {}
 
   /** In milliseconds. There is no median: most verdicts that can be timed are local, and quick. */
   public record Percentiles(long p99, long max) {}

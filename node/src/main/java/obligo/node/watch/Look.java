@@ -1,9 +1,9 @@
 package obligo.node.watch;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
@@ -20,6 +20,9 @@ import obligo.node.report.ProcessReport;
 public record Look(long atMs, List<ProcessReport> reports) {
 
   private record Pair(ProcessReport before, ProcessReport now) {}
+
+  /** When a node ends its epochs. */
+  private record Ending(long tier, long originMs) {}
 
   Overview.Sample since(Look earlier) {
     List<Pair> pairs = pairs(earlier);
@@ -79,41 +82,56 @@ public record Look(long atMs, List<ProcessReport> reports) {
     return counts.values().stream().mapToLong(Long::longValue).sum();
   }
 
-  /**
-   * Epochs are taken to end when the median ledger ends them, so a few late ones hide nothing. But
-   * a source ends them late by design, so the last of those counts.
-   */
+  /** The worst of all verdicts, and of each of the lower {@link Tiers} by itself. */
   private Optional<Percentiles> delayMs() {
-    List<Long> ledgers =
-        reports.stream()
-            .flatMap(Look::intakes)
-            .flatMap(node -> Stream.ofNullable(node.originMs()))
-            .sorted()
+    List<Ending> endings = reports.stream().flatMap(Look::endings).toList();
+    Map<Long, Optional<Long>> originsMs = new HashMap<>();
+    return outputs().stream()
+        .flatMap(Look::tiers)
+        .flatMap(
+            timed ->
+                originsMs.computeIfAbsent(timed.tier(), tier -> originMs(endings, tier)).stream()
+                    .map(ms -> delayOf(timed.origins(), ms)))
+        .reduce(
+            (one, other) ->
+                new Percentiles(
+                    Math.max(one.p99(), other.p99()), Math.max(one.max(), other.max())));
+  }
+
+  private static Percentiles delayOf(Percentiles origins, long originMs) {
+    return new Percentiles(
+        Math.max(0, origins.p99() - originMs), Math.max(0, origins.max() - originMs));
+  }
+
+  private static Stream<Activity.Tier> tiers(Activity.Output log) {
+    return Stream.concat(
+        Stream.ofNullable(log.origins()).map(all -> new Activity.Tier(Tiers.HIGHEST, all)),
+        log.lowerTiers().stream());
+  }
+
+  /**
+   * Of the nodes up to a tier. Epochs are taken to end when the median ledger ends them, so a few
+   * late ones hide nothing. But a source ends them late by design, so the last of those counts.
+   */
+  private static Optional<Long> originMs(List<Ending> all, long tier) {
+    List<Ending> read =
+        all.stream()
+            .filter(node -> node.tier <= tier)
+            .sorted(Comparator.comparingLong(Ending::originMs))
             .toList();
-    List<Percentiles> hubs =
-        outputs().stream().map(Activity.Output::origins).filter(Objects::nonNull).toList();
-    if (ledgers.isEmpty() || hubs.isEmpty()) {
-      return Optional.empty();
-    }
-    long originMs =
-        reports.stream()
-            .flatMap(Look::originsOfSources)
-            .reduce(ledgers.get((ledgers.size() - 1) / 2), Math::max);
-    return Optional.of(
-        new Percentiles(
-            slowest(hubs, Percentiles::p99, originMs), slowest(hubs, Percentiles::max, originMs)));
+    return Stream.concat(
+            read.stream().skip(Math.max(0, read.size() - 1) / 2).limit(1),
+            read.stream().filter(node -> node.tier != Tiers.OF_LEDGERS))
+        .map(Ending::originMs)
+        .max(Long::compare);
   }
 
-  private static Stream<Long> originsOfSources(ProcessReport report) {
-    return report.replicas().stream()
-        .filter(replica -> replica.lead() != null && replica.lead().source() != null)
-        .flatMap(replica -> intakes(report).filter(node -> node.node().equals(replica.name())))
-        .flatMap(node -> Stream.ofNullable(node.originMs()));
-  }
-
-  private static long slowest(
-      List<Percentiles> hubs, ToLongFunction<Percentiles> which, long originMs) {
-    return Math.max(0, hubs.stream().mapToLong(which).max().orElseThrow() - originMs);
+  private static Stream<Ending> endings(ProcessReport report) {
+    return intakes(report)
+        .flatMap(
+            node ->
+                Stream.ofNullable(node.originMs())
+                    .map(originMs -> new Ending(Tiers.ofNode(node.node(), report), originMs)));
   }
 
   /** A process that has started again counts from zero, and is left out. */

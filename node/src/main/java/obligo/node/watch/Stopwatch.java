@@ -4,15 +4,19 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.stream.Stream;
 import obligo.language.Decidability;
 import obligo.language.Rule;
 import obligo.model.Verdict;
+import obligo.node.report.Activity;
 import obligo.node.report.Activity.Percentiles;
 
 /**
@@ -30,13 +34,22 @@ public final class Stopwatch {
 
   private record Stamp(long end, long atMs) {}
 
-  /** How many verdicts had each origin, in grains. */
-  private record Slice(long beganMs, Long2LongOpenHashMap origins) {}
+  /**
+   * How many verdicts had each origin, in grains.
+   *
+   * @param byTier the same for each of the lower {@link Tiers}
+   */
+  private record Slice(
+      long beganMs, Long2LongOpenHashMap origins, Map<Long, Long2LongOpenHashMap> byTier) {
+    Slice(long beganMs) {
+      this(beganMs, new Long2LongOpenHashMap(), new HashMap<>());
+    }
+  }
 
   private final long epochMs;
   private final Queue<Stamp> stamps = new ArrayBlockingQueue<>(4096);
   private final Deque<Slice> slices = new ArrayDeque<>();
-  private Long2LongOpenHashMap current = new Long2LongOpenHashMap();
+  private Slice current = new Slice(0);
   private long blockMs;
 
   public Stopwatch(long epochMs) {
@@ -71,8 +84,8 @@ public final class Stopwatch {
     blockMs = stamp == null ? nowMs : stamp.atMs;
     if (slices.isEmpty() || nowMs - slices.getLast().beganMs >= SLICE_MS) {
       expire(nowMs);
-      current = new Long2LongOpenHashMap();
-      slices.add(new Slice(nowMs, current));
+      current = new Slice(nowMs);
+      slices.add(current);
     }
   }
 
@@ -81,17 +94,40 @@ public final class Stopwatch {
     stamps.removeIf(stamp -> stamp.end <= end);
   }
 
-  public void verdict(long decidableEpoch) {
-    if (current.size() < MAX_ORIGINS) {
-      current.addTo(Math.ceilDiv(blockMs - decidableEpoch * epochMs, GRAIN_MS), 1);
+  public void verdict(long decidableEpoch, long tier) {
+    if (current.origins.size() < MAX_ORIGINS) {
+      long origin = Math.ceilDiv(blockMs - decidableEpoch * epochMs, GRAIN_MS);
+      current.origins.addTo(origin, 1);
+      if (tier != Tiers.HIGHEST) {
+        current.byTier.computeIfAbsent(tier, _ -> new Long2LongOpenHashMap()).addTo(origin, 1);
+      }
     }
   }
 
   /** Over the last few seconds. */
   public Optional<Percentiles> origins(long nowMs) {
     expire(nowMs);
+    return percentiles(slices.stream().map(Slice::origins));
+  }
+
+  /** The same for each of the lower tiers that has had verdicts. */
+  public List<Activity.Tier> originsOfLowerTiers(long nowMs) {
+    expire(nowMs);
+    return slices.stream()
+        .flatMap(slice -> slice.byTier.keySet().stream())
+        .distinct()
+        .sorted()
+        .map(tier -> new Activity.Tier(tier, originsOf(tier).orElseThrow()))
+        .toList();
+  }
+
+  private Optional<Percentiles> originsOf(long tier) {
+    return percentiles(slices.stream().flatMap(slice -> Stream.ofNullable(slice.byTier.get(tier))));
+  }
+
+  private static Optional<Percentiles> percentiles(Stream<Long2LongOpenHashMap> counts) {
     TreeMap<Long, Long> all = new TreeMap<>();
-    slices.forEach(slice -> slice.origins.forEach((at, count) -> all.merge(at, count, Long::sum)));
+    counts.forEach(each -> each.forEach((at, count) -> all.merge(at, count, Long::sum)));
     return all.isEmpty()
         ? Optional.empty()
         : Optional.of(new Percentiles(quantile(all, .99), quantile(all, 1)));

@@ -12,6 +12,7 @@ import obligo.language.Rules;
 import obligo.model.EpochOffset;
 import obligo.model.Topology;
 import obligo.model.Verdict;
+import obligo.node.Await;
 import obligo.node.report.Counts;
 import obligo.storage.LogPartition;
 import obligo.storage.StoredBlock;
@@ -39,6 +40,16 @@ class SkippedVerdictsTest {
     assertThat(met()).isEqualTo(20);
     assertThat(skipped.count(() -> true)).isEmpty();
     assertThat(met()).isEqualTo(72);
+  }
+
+  @Test
+  void aCountThatWasAskedForOnceGoesOnToItsEnd() {
+    skipped.add(0, 100_000);
+
+    skipped.countAside(() -> true, () -> true);
+
+    Await.until("all are counted", () -> met() == 100_000);
+    assertThat(skipped.count(() -> false)).isEmpty();
   }
 
   @Test

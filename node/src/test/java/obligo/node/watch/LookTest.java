@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import obligo.formats.Cursor;
 import obligo.formats.LogPosition;
-import obligo.golden.KnownBug;
 import obligo.node.link.Traffic;
 import obligo.node.report.Activity;
 import obligo.node.report.Activity.Percentiles;
@@ -56,14 +55,16 @@ class LookTest {
   }
 
   @Test
-  @KnownBug(value = "K60", fails = "p99=0")
   void aLateRuleThatDoesNotReadThatSourceIsADelay() {
-    assertThat(delayBesideAPatientSource(new Percentiles(5000, 5000)))
+    var logged = new Percentiles(5000, 5000);
+
+    assertThat(delayBesideAPatientSource(logged, new Activity.Tier(Tiers.OF_LEDGERS, logged)))
         .isEqualTo(new Percentiles(4000, 4000));
   }
 
   /** Two ledgers end an epoch at 1000, and a source at 9000. */
-  private static @Nullable Percentiles delayBesideAPatientSource(Percentiles logged) {
+  private static @Nullable Percentiles delayBesideAPatientSource(
+      Percentiles logged, Activity.Tier... lower) {
     var source =
         new SourceStatus(
             "",
@@ -114,7 +115,7 @@ class LookTest {
                 node("a", 1, 0, 1000),
                 node("b", 2, 0, 1000),
                 node("patient", 3, 0, 9000, seat),
-                log(0, logged)));
+                log(0, logged, lower)));
 
     return look.since(new Look(0, List.of())).delayMs();
   }
@@ -135,13 +136,16 @@ class LookTest {
 
     stopwatch.beginBlock(99, 2000);
     for (int verdict = 0; verdict < 99; verdict++) {
-      stopwatch.verdict(10);
+      stopwatch.verdict(10, Tiers.OF_LEDGERS);
     }
     stopwatch.beginBlock(100, 2000);
-    stopwatch.verdict(10);
+    stopwatch.verdict(10, Tiers.HIGHEST);
 
     assertThat(stopwatch.origins(2000)).contains(new Percentiles(250, 700));
+    assertThat(stopwatch.originsOfLowerTiers(2000))
+        .containsExactly(new Activity.Tier(Tiers.OF_LEDGERS, new Percentiles(250, 250)));
     assertThat(stopwatch.origins(60_000)).isEmpty();
+    assertThat(stopwatch.originsOfLowerTiers(60_000)).isEmpty();
   }
 
   private static ProcessReport node(
@@ -167,9 +171,10 @@ class LookTest {
         List.of());
   }
 
-  private static ProcessReport log(int partition, Percentiles origins) {
+  private static ProcessReport log(int partition, Percentiles origins, Activity.Tier... lower) {
     var output =
-        new Activity.Output(partition, 40, 90, new LogPosition(40, 1), Counts.ZERO, origins);
+        new Activity.Output(
+            partition, 40, 90, new LogPosition(40, 1), Counts.ZERO, origins, List.of(lower));
     var activity = new Activity(List.of(), List.of(output));
     return new ProcessReport(
         "log-" + partition,
