@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import obligo.formats.Json;
+import obligo.golden.KnownBug;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Timetable;
 import org.junit.jupiter.api.Test;
@@ -82,6 +83,37 @@ class LateAfterAChangeTest {
           .doesNotContain("broken");
       assertThat(cluster.get("c", explain.formatted("gone", epoch - 1)).statusCode())
           .isEqualTo(404);
+    }
+  }
+
+  @Test
+  @KnownBug(value = "K51", fails = "the story")
+  void theStoryOfALateEventCountsItInItsOwnEpoch() throws IOException {
+    Files.writeString(folder.resolve("sources.json"), SOURCES.replace('\'', '"'));
+    var timetable = new Timetable(System.currentTimeMillis() / 100, 0, true);
+    try (var cluster =
+        new LocalServers(folder, Settings.DEFAULT.withTimetable(timetable), EVENTS + KEPT)
+            .startAll()) {
+      Await.until("it saves", () -> tick(cluster));
+      long own = System.currentTimeMillis() / 100 + 10;
+      Await.until(
+          "its epoch is sealed",
+          () -> {
+            tick(cluster);
+            Long judged = cluster.status("c").nodes().getFirst().progressedThrough();
+            return judged != null && judged > own;
+          });
+      String sale =
+          "{'type': 'sale', 'n': 500, 'ts': '%s'}".formatted(Instant.ofEpochMilli(100 * own));
+      assertThat(post(cluster, "/v1/nodes/a/events?writer=w", sale)).contains("\"late\":1");
+      Await.until("it is judged", () -> tick(cluster) && !verdicts(cluster, "").isEmpty());
+      Json verdict = verdicts(cluster, "").getFirst();
+      assertThat(verdict.get("verdict").text()).isEqualTo("met");
+
+      String explain = "/v1/explain?node=a&index=0&rule=counted&epoch=";
+      assertThat(cluster.get("c", explain + verdict.get("epoch").integer()).body())
+          .as("the story")
+          .contains("\"outcome\":\"met\"");
     }
   }
 

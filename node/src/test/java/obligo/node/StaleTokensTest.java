@@ -7,6 +7,7 @@ import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import obligo.golden.KnownBug;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.security.Grant;
 import obligo.node.security.Secrets;
@@ -78,6 +79,21 @@ class StaleTokensTest {
     cluster.stop(INFORMED);
     log.forEach(it -> cluster.start(it, cluster.file));
     log.forEach(process -> await(401, process, leaked));
+  }
+
+  @Test
+  @KnownBug(value = "unheard-revocation", fails = "at a process that has not heard")
+  void aProcessThatWasDownAndReachesNoOtherRefusesItToo() throws IOException {
+    cluster.stop("a");
+    assertThat(newest.revoke(ROLE, List.of(kept))).isOne();
+    await(401, "b", leaked);
+    cluster.stopAtOnce(all.stream().filter(it -> !it.equals("a")).toList());
+
+    cluster.start("a", cluster.file);
+
+    assertThat(cluster.send(cluster.request("a", "/v1/schema", leaked)).statusCode())
+        .as("at a process that has not heard")
+        .isNotEqualTo(200);
   }
 
   private void await(int status, String process, String token) {

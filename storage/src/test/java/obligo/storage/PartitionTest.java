@@ -27,6 +27,7 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import obligo.formats.CursorRefused;
 import obligo.formats.LogPosition;
+import obligo.golden.KnownBug;
 import obligo.storage.disk.Snapshot;
 import obligo.verdicts.Partition;
 import org.junit.jupiter.api.Test;
@@ -139,6 +140,38 @@ class PartitionTest {
       assertHolds(cluster.at(0), 0, 6 * CHUNK + 5);
       assertHolds(cluster.at(0), 3 * CHUNK + 17, 6 * CHUNK + 5);
     }
+  }
+
+  /** The metrics count each verdict at the replica that says so. */
+  @Test
+  @KnownBug(value = "K58", fails = "the replicas that own it")
+  void aVerdictStaysItsLeadersOwnThoughThatFallsFarBehind() {
+    try (var cluster = Partitions.cluster(root).startAll()) {
+      logUpTo(cluster, 1);
+      cluster.seats().forEach(seat -> assertHolds(cluster.at(seat), 0, 1));
+      int old = ownersOfTheFirstVerdict(cluster).getFirst();
+      cluster.cutOff(old);
+      // Each of these commands is large enough to be followed by a snapshot.
+      var end = new AtomicLong(1);
+      await(
+          "the others have purged their logs",
+          () -> {
+            logUpTo(cluster, end.incrementAndGet(), 8192);
+            return end.get() >= 40
+                && cluster.seats().stream()
+                    .allMatch(
+                        it ->
+                            it == old || cluster.files(it, "log_(inprogress_)?0(-.*)?").isEmpty());
+          });
+      cluster.revive(old);
+      cluster.seats().forEach(seat -> assertHolds(cluster.at(seat), 0, end.get()));
+
+      assertThat(ownersOfTheFirstVerdict(cluster)).as("the replicas that own it").hasSize(1);
+    }
+  }
+
+  private static List<Integer> ownersOfTheFirstVerdict(Cluster<LogPartition> cluster) {
+    return cluster.seats().stream().filter(seat -> cluster.at(seat).wasProposedHere(0)).toList();
   }
 
   @Test

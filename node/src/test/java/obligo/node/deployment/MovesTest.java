@@ -142,6 +142,26 @@ class MovesTest {
   }
 
   @Test
+  @KnownBug(value = "moved-leads", fails = "the sites of their leaders")
+  void partitionsAreStillLedFromTheirNodesSiteOnceTheLogIsSpread() {
+    Deployment now = placed("abc", "m1,east", "m2,east", "m3,east");
+    List<Machine> machines = new ArrayList<>(now.machines());
+    machines.addAll(List.of(Machine.parse("m4,west"), Machine.parse("m5,north")));
+
+    while (!LogSpread.over(machines, now).isEmpty()) {
+      now = Moves.nextStep(LogSpread.over(machines, now), now);
+    }
+
+    assertThat(
+            now.partitions().stream()
+                .map(it -> it.seats().getFirst())
+                .map(now::process)
+                .map(ProcessSpec::site))
+        .as("the sites of their leaders")
+        .containsOnly("east");
+  }
+
+  @Test
   void noOtherSiteGetsTwoCopiesOfAJournalAndOneThatHasThemIsNamed() {
     Deployment placed = placed("abcd", "m1,east", "m2,east", "m3,west", "m4,north");
     for (String node : List.of("e", "f", "g", "h")) {

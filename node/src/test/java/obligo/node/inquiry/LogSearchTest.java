@@ -15,6 +15,7 @@ import obligo.engine.explain.Search;
 import obligo.formats.EvidenceTexts;
 import obligo.formats.VerdictBlock;
 import obligo.formats.Vocabulary;
+import obligo.golden.KnownBug;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.language.Rules;
@@ -144,8 +145,7 @@ class LogSearchTest implements Archive.Repairs {
     assertThat(verdictOfLate(EPOCHS, 0, () -> false)).isNull();
   }
 
-  @Test
-  void aMetVerdictIsFoundAfterFewReadsThoughManyChunksHaveItsEpoch() throws IOException {
+  private void spreadTheMetVerdictsOfEpochOne() throws IOException {
     for (int index = 2; index <= 100; index++) {
       var block = new VerdictBlock.Builder();
       block.accept(LATE, 0, 1, index, Verdict.MET, null);
@@ -153,6 +153,24 @@ class LogSearchTest implements Archive.Repairs {
       archive.append(block.build(), 1);
     }
     awaitTheIndex();
+  }
+
+  @Test
+  @KnownBug(value = "K50-rest", fails = "of one that the log still has")
+  void aMetVerdictIsFoundThoughOthersOfItsEpochAreDeleted() throws IOException {
+    spreadTheMetVerdictsOfEpochOne();
+    archive.seal(10_000);
+    assertThat(verdictOfLate(1, 100, () -> true)).isEqualTo("met");
+    reads = 0;
+
+    assertThat(verdictOfLate(1, 100, () -> reads < 20))
+        .as("of one that the log still has")
+        .isEqualTo("met");
+  }
+
+  @Test
+  void aMetVerdictIsFoundAfterFewReadsThoughManyChunksHaveItsEpoch() throws IOException {
+    spreadTheMetVerdictsOfEpochOne();
     assertThat(verdictOfLate(1, 100, () -> reads < 20)).isEqualTo("met");
 
     reads = 0;

@@ -19,6 +19,9 @@ import obligo.formats.LogPosition;
 import obligo.formats.VerdictBlock;
 import obligo.formats.VerdictFrame;
 import obligo.formats.VerdictQuery;
+import obligo.golden.KnownBug;
+import obligo.model.Event;
+import obligo.model.Evidence;
 import obligo.model.Schema;
 import obligo.model.Verdict;
 import obligo.node.Await;
@@ -181,13 +184,35 @@ class SubscriptionTest {
     subscription.add(
         partition(0), List.of(restored(List.of(FIRST), List.of(FIRST, verdictAt(9)))), LONG);
 
+    assertThat(nodesNamedBeforeAVerdict()).isEqualTo(deployed);
+  }
+
+  @Test
+  @KnownBug(value = "K63", fails = "the nodes that were named")
+  void soIsOneThatTheDeploymentFileLacksToo() throws Exception {
+    List<String> later = List.of("a", "", "east");
+    var block = new VerdictBlock.Builder();
+    var namesEast = new Event(0, new long[] {2}, Event.NO_TEXTS);
+    block.accept(0, 0, 9, 0, Verdict.BROKEN, new Evidence(namesEast, "no reply"));
+    List<VerdictFrame> frames =
+        List.of(
+            FIRST,
+            new VerdictFrame.Verdicts(0, 0, 1, block.build()),
+            version(2, "r").withNodes(later));
+    subscription.nameNodes(1, () -> List.of("a"));
+    subscription.add(partition(0), List.of(restored(List.of(FIRST), frames)), LONG);
+
+    assertThat(nodesNamedBeforeAVerdict()).as("the nodes that were named").isEqualTo(later);
+  }
+
+  private List<String> nodesNamedBeforeAVerdict() throws IOException, InterruptedException {
     List<String> named = List.of();
     for (VerdictFrame frame = subscription.next();
         !(frame instanceof VerdictFrame.Verdicts);
         frame = subscription.next()) {
       named = frame instanceof VerdictFrame.Version version ? version.nodes() : named;
     }
-    assertThat(named).isEqualTo(deployed);
+    return named;
   }
 
   private static VerdictFrame.Version version(int number, String rule) {

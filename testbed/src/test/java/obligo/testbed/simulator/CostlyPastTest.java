@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import obligo.backtest.Budget;
 import obligo.backtest.Capacity;
+import obligo.golden.KnownBug;
 import obligo.model.Verdict;
 import org.junit.jupiter.api.Test;
 
@@ -26,13 +27,24 @@ class CostlyPastTest {
 
   @Test
   void itsRuleAloneIsNamedUntilItHasItsVerdict() {
+    assertThatItIsLateAndNamed(
+        1, new Capacity(5e5, 0, 0, Double.POSITIVE_INFINITY, Long.MAX_VALUE));
+  }
+
+  @Test
+  @KnownBug(value = "K56", fails = "the rules that were named")
+  void soItIsIfItsOwnerIsTheSlowOne() {
+    assertThatItIsLateAndNamed(OWNER, Capacity.ONE_CORE.withCores(1 / 3000.0));
+  }
+
+  private static void assertThatItIsLateAndNamed(int slowNode, Capacity capacity) {
     List<String> nodes = IntStream.rangeClosed(0, MEMBERS).mapToObj(node -> "n" + node).toList();
     var cluster = new SmallCluster(nodes, RULES, Budget.forHeap(1 << 20));
     for (int epoch = 0; epoch < 6_000; epoch++) {
       sealAll(cluster, 0);
     }
     cluster.idle(100);
-    cluster.failOver(1, new Capacity(5e5, 0, 0, Double.POSITIVE_INFINITY, Long.MAX_VALUE));
+    cluster.failOver(slowNode, capacity);
     cluster.idle(100);
 
     Set<String> named = new HashSet<>();
@@ -45,7 +57,7 @@ class CostlyPastTest {
 
     assertThat(cluster.verdictsOf("costly")).containsExactly(Verdict.MET);
     assertThat(epochs).as("how late it was").isGreaterThan(30);
-    assertThat(named).containsExactly("costly");
+    assertThat(named).as("the rules that were named").containsExactly("costly");
     assertThat(cluster.monitor(OWNER).status().costly()).isEmpty();
   }
 
