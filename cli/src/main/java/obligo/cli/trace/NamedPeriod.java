@@ -38,18 +38,21 @@ record NamedPeriod(LocalDateTime start, ChronoUnit unit) {
         .map(start -> new NamedPeriod(start, unit));
   }
 
-  /** February is short, and so is the day on which the clocks go forward. */
+  /**
+   * The least hole that a missing file leaves, since its neighbours may reach into its period.
+   * February is short, and so is the day on which the clocks go forward.
+   */
   Duration shortest() {
     return switch (unit) {
       case MONTHS -> Duration.ofDays(27);
-      case DAYS -> Duration.ofHours(23);
-      default -> unit.getDuration();
+      case DAYS -> Duration.ofHours(22);
+      default -> unit.getDuration().multipliedBy(4).dividedBy(5);
     };
   }
 
   /**
    * Whether no period lies between them. Names may be finer than the rotation, as 10:00 and 10:15
-   * are. A file that lasts over half of such a step shows that the log has no smaller one.
+   * are. A file that lasts well over half of such a step shows that the log has no smaller one.
    */
   boolean isJustBefore(NamedPeriod next, Duration longestFile) {
     long stepS = SECONDS.between(start, next.start);
@@ -58,6 +61,6 @@ record NamedPeriod(LocalDateTime start, ChronoUnit unit) {
             || (stepS > 0
                 && DAYS.getDuration().toSeconds() % stepS == 0
                 && start.toLocalTime().toSecondOfDay() % stepS == 0
-                && longestFile.multipliedBy(2).toSeconds() > stepS));
+                && longestFile.multipliedBy(5).toSeconds() > 3 * stepS));
   }
 }
