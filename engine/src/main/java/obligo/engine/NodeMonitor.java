@@ -264,6 +264,7 @@ public final class NodeMonitor implements Monitor {
             new Tables(durability.store()),
             durability,
             context.limits().instanceBytes(),
+            context.limits().judgementBytes(),
             sessions,
             (frame, node) -> sessions.send(node, frame),
             context.paths());

@@ -104,9 +104,10 @@ public enum Format {
    * its key, and a group fewer than eight shares. Version 7 says whether a late event's time is
    * exact, and version 8 whether it may be a repeat. In version 9 a gap may hold only from some
    * instance on. In version 10 each gap has a row of its own, the copying may have stopped within
-   * an epoch, and steps may lie there.
+   * an epoch, and steps may lie there. In version 11 matches of any slot may wait outside their
+   * row.
    */
-  STATE_STORE(Scope.STORED, 'Q', 1, 10),
+  STATE_STORE(Scope.STORED, 'Q', 1, 11),
 
   /** The frames and datagrams of a connection between two processes. */
   LINK(Scope.BETWEEN_PROCESSES, 'L', 4),
@@ -163,7 +164,7 @@ public enum Format {
    * Numbers the sets of formats that releases have written. A release opens a folder of its own
    * level or any earlier one, and refuses a later one.
    */
-  public static final int LEVEL = 14;
+  public static final int LEVEL = 15;
 
   /** The manifests of level 1 name no level. */
   private static final Pattern NAMED_LEVEL = Pattern.compile("level\\.(\\d{1,9}) ");

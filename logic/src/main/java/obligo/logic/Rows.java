@@ -14,6 +14,9 @@ final class Rows {
   private static final int RUNNING_TOTAL = 4;
   private static final int WIDTH = 5;
 
+  /** So many may be much of the heap, and leave little of their array unused. */
+  private static final int MANY = 1 << 16;
+
   private long[] cells = new long[2 * WIDTH];
   private int size;
   private boolean sorted = true;
@@ -26,7 +29,7 @@ final class Rows {
   void add(long epoch, int node, long amount, long detail) {
     int at = size * WIDTH;
     if (at == cells.length) {
-      cells = Arrays.copyOf(cells, 2 * at);
+      cells = Arrays.copyOf(cells, (size < MANY ? 2 * size : size + size / 4) * WIDTH);
     }
     sorted = sorted && (size == 0 || epoch(size - 1) <= epoch);
     cells[at + EPOCH] = epoch;

@@ -58,9 +58,11 @@ public record Values(long[] words, String[] texts) {
   }
 
   public static Values read(ByteReader in) {
-    long[] words = new long[in.readCount()];
+    int count = in.readCount();
+    long[] words = count == 0 ? NONE.words : new long[count];
     Arrays.setAll(words, _ -> in.readZigzag());
-    String[] texts = new String[in.readCount()];
+    count = in.readCount();
+    String[] texts = count == 0 ? NONE.texts : new String[count];
     Arrays.setAll(texts, _ -> in.readText());
     return new Values(words, texts);
   }

@@ -316,6 +316,7 @@ record StatusText(ClusterStatus status, boolean all) {
         """
         To free its nodes, change or remove such a rule with './obligo rules apply FOLDER --abandon RULE'.
         Its open instances then become undecided.
+        An instance that has outgrown the heap waits until its node has a larger one.
         """);
   }
 

@@ -64,6 +64,7 @@ class StatusTextTest {
               rule hot holds up 30 instances of r0
             To free its nodes, change or remove such a rule with './obligo rules apply FOLDER --abandon RULE'.
             Its open instances then become undecided.
+            An instance that has outgrown the heap waits until its node has a larger one.
             """);
   }
 

@@ -20,6 +20,7 @@ import obligo.engine.settler.SettlerLimits;
  * @param foldEvery an instance is folded each time that it has been judged so often
  * @param opensLive false leaves every instance to catch-up, which tests compare the live path with
  * @param instanceBytes the heap for open instances, with their triggers and answers
+ * @param judgementBytes the heap for one stored instance while it is judged. A larger one waits
  */
 public record CatchUpLimits(
     int workAStep,
@@ -31,7 +32,8 @@ public record CatchUpLimits(
     int foldEvery,
     boolean opensLive,
     LongSupplier instanceBytes,
-    Supplier<SettlerLimits> ofSettler) {
+    Supplier<SettlerLimits> ofSettler,
+    long judgementBytes) {
   public static final CatchUpLimits USUAL =
       new CatchUpLimits(
           1 << 14,
@@ -43,16 +45,30 @@ public record CatchUpLimits(
           128,
           true,
           () -> 1L << 30,
-          () -> SettlerLimits.USUAL);
+          () -> SettlerLimits.USUAL,
+          3L << 30);
 
   /** Makes the rare paths common, for the simulator. */
   public static final CatchUpLimits TINY =
-      new CatchUpLimits(8, 3, 30, 1, 100, 2, 3, true, () -> 200_000, () -> SettlerLimits.TINY);
+      new CatchUpLimits(
+          8,
+          3,
+          30,
+          1,
+          100,
+          2,
+          3,
+          true,
+          () -> 200_000,
+          () -> SettlerLimits.TINY,
+          USUAL.judgementBytes);
 
   /** The usual ones, with the rooms that a monitor has in this heap. */
   public static CatchUpLimits of(ProcessHeap heap) {
     return USUAL.withRooms(
-        () -> heap.roomOfAMonitor(HeapShare.INSTANCES), () -> SettlerLimits.of(heap));
+        () -> heap.roomOfAMonitor(HeapShare.INSTANCES),
+        () -> SettlerLimits.of(heap),
+        heap.roomOfAJudgement());
   }
 
   public CatchUpLimits withWorkAStep(int work) {
@@ -66,7 +82,8 @@ public record CatchUpLimits(
         foldEvery,
         opensLive,
         instanceBytes,
-        ofSettler);
+        ofSettler,
+        judgementBytes);
   }
 
   public CatchUpLimits withoutLivePath() {
@@ -80,10 +97,16 @@ public record CatchUpLimits(
         foldEvery,
         false,
         instanceBytes,
-        ofSettler);
+        ofSettler,
+        judgementBytes);
   }
 
   public CatchUpLimits withRooms(LongSupplier bytes, Supplier<SettlerLimits> settler) {
+    return withRooms(bytes, settler, judgementBytes);
+  }
+
+  public CatchUpLimits withRooms(
+      LongSupplier bytes, Supplier<SettlerLimits> settler, long ofAJudgement) {
     return new CatchUpLimits(
         workAStep,
         instancesASlice,
@@ -94,7 +117,8 @@ public record CatchUpLimits(
         foldEvery,
         opensLive,
         bytes,
-        settler);
+        settler,
+        ofAJudgement);
   }
 
   /** How many broken and undecided verdicts a node may have on their way to the log. */

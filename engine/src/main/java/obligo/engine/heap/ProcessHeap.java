@@ -16,6 +16,12 @@ public final class ProcessHeap {
   /** A hub lets one owner's window of records wait, however small its heap is. */
   private static final long LEAST_PROPOSAL_BYTES = 4 << 20;
 
+  /** A judgement may have so much of the whole heap, and so much of what is divided into shares. */
+  private static final int JUDGEMENT_PERCENT = 70;
+
+  private static final int JUDGEMENT_PERCENT_OF_SHARES = 85;
+  private static final long LEAST_JUDGEMENT_BYTES = 16 << 20;
+
   /** A running monitor's claim to a part of the heap. */
   public interface Account extends AutoCloseable {
     @Override
@@ -23,6 +29,7 @@ public final class ProcessHeap {
   }
 
   private final long bytes;
+  private final long wholeBytes;
   private int seats;
 
   /** What a monitor has is divided at least by this. */
@@ -32,10 +39,11 @@ public final class ProcessHeap {
 
   /** {@code seats} is how many replicas the process holds. It may come to lead them all. */
   public ProcessHeap(long bytes, int seats) {
-    this(bytes, seats, 1);
+    this(bytes, bytes, seats, 1);
   }
 
-  private ProcessHeap(long bytes, int seats, int leastMonitors) {
+  private ProcessHeap(long bytes, long wholeBytes, int seats, int leastMonitors) {
+    this.wholeBytes = wholeBytes;
     this.bytes = bytes;
     this.seats = Math.max(1, seats);
     this.leastMonitors = leastMonitors;
@@ -58,7 +66,7 @@ public final class ProcessHeap {
             + partitions * Math.max(0, ofProposals - whole.partOf(HeapShare.PROPOSALS));
     // The shares that shrink are about three quarters of the heap.
     long rest = Math.max(whole.bytes / 2, whole.bytes - excess / 3 * 4);
-    return new ProcessHeap(rest, seats, hasBoth ? seats : 1);
+    return new ProcessHeap(rest, whole.bytes, seats, hasBoth ? seats : 1);
   }
 
   /** The process now holds so many replicas, since a node has been added. */
@@ -83,6 +91,16 @@ public final class ProcessHeap {
   /** What each monitor that runs now may hold of a share. Followers hold nothing. */
   public synchronized long roomOfAMonitor(HeapShare share) {
     return share.of(bytes) / Math.max(leastMonitors, monitors);
+  }
+
+  /**
+   * What one stored instance may take while it is judged. That lasts for a moment, and a larger one
+   * gets no verdict. So it borrows all that the shares have, which are seldom full.
+   */
+  public long roomOfAJudgement() {
+    return Math.max(
+        LEAST_JUDGEMENT_BYTES,
+        Math.min(wholeBytes / 100 * JUDGEMENT_PERCENT, bytes / 100 * JUDGEMENT_PERCENT_OF_SHARES));
   }
 
   /** For a monitor that is about to start. Close it, once, when that has stopped. */

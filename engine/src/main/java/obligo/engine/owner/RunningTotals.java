@@ -1,6 +1,8 @@
 package obligo.engine.owner;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +45,7 @@ public final class RunningTotals {
     int matches;
 
     /** Its rows, by their value if different values are counted. */
-    final Map<Values, Integer> rows = new HashMap<>(2);
+    final Object2IntMap<Values> rows = new Object2IntOpenHashMap<>(1);
   }
 
   private final Query.Events query;
@@ -171,9 +173,8 @@ public final class RunningTotals {
       return false;
     }
     Values key = countsValues() ? all.report(row) : Values.NONE;
-    Integer into = total.rows.get(key);
-    if (into == null
-        || !merge(query, fewer, into, all.epoch(row), all.value(row), all.report(row))) {
+    int into = total.rows.getOrDefault(key, -1);
+    if (into < 0 || !merge(query, fewer, into, all.epoch(row), all.value(row), all.report(row))) {
       total.rows.put(key, fewer.size());
       return false;
     }

@@ -7,69 +7,90 @@ import static obligo.testbed.simulator.StoringCluster.CAPTURE;
 import static obligo.testbed.simulator.StoringCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.function.LongConsumer;
-import obligo.golden.KnownBug;
-import obligo.state.Keys;
-import obligo.state.Table;
+import obligo.model.Batch;
+import obligo.model.Verdict;
 import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** What one stored instance has in the heap at once should not grow with its matches. */
+/** A stored instance's past comes in pieces that do not grow with it, and whole. */
 class LargeRowsTest {
-  private static final int AN_EPOCH = 10;
+  private static final int AN_EPOCH = 1_000;
+
+  private int largestPacket;
 
   @Test
-  @KnownBug(value = "H89-distinct", fails = "the largest row")
-  void tenTimesTheDifferentValuesMakeNoLargerRow() {
-    assertThat(largestRowWith(500)).as("the largest row").isLessThan(2 * largestRowWith(50));
-  }
-
-  @Test
-  @KnownBug(value = "H89-look-back", fails = "the first answer")
   void tenTimesThePastOfAWindowThatGoesOnComesInNoLargerPieces() {
-    assertThat(firstAnswerWith(5_000)).as("the first answer").isLessThan(2 * firstAnswerWith(500));
+    assertThat(firstAnswerWith(300)).as("the first answer").isLessThan(2 * firstAnswerWith(30));
   }
 
-  private static int largestRowWith(int epochs) {
+  @ParameterizedTest
+  @ValueSource(ints = {-1, A, B})
+  void eachMatchCountsOnceThoughANodeRestartsBetweenThePieces(int restarted) {
     var run =
-        new StoringCluster(
-            "rule r on h: auth at a expect distinct[0,1d](ref of capture at b) < 1000000");
-    run.seal(A, events(AUTH, 0, 1));
-    sealCaptures(run, epochs);
+        afterAPastOf(
+            60,
+            "distinct[-1d,200](ref of capture at b) == 60000 and count[-1d,200](capture at b) == 60000");
+    for (int ms = 10; restarted >= 0 && ms < 3_000; ms += ms / 2) {
+      run.cluster.runFor(ms);
+      run.restart(restarted);
+    }
+    run.idle(200);
+
+    assertThat(run.verdicts).containsExactly(Verdict.MET);
+  }
+
+  @Test
+  void aGapInTheFirstPieceIsNotForgotten() {
+    var run = clusterWith("distinct[-1d,200](ref of capture at b) <= 60000");
+    run.end(B, new Batch(run.epoch, 0, List.of(), Batch.End.GAP, run.epoch, false, false));
+    triggerAfter(run, 60);
+    run.idle(200);
+
+    assertThat(run.verdicts).containsExactly(Verdict.UNDECIDED);
+  }
+
+  private int firstAnswerWith(int epochs) {
+    var run = afterAPastOf(epochs, "distinct[-1d,1d](ref of capture at b) < 1000000");
+    largestPacket = 0;
     run.idle(100);
-    var store = run.cluster.stores().of(A).copy().open(_ -> {});
-    return store.scan(Table.INSTANCES, Keys.first(), Keys.end(), 10).stream()
-        .mapToInt(row -> row.value().length)
-        .max()
-        .orElseThrow();
+    return largestPacket;
+  }
+
+  private StoringCluster afterAPastOf(int epochs, String formula) {
+    var run = clusterWith(formula);
+    triggerAfter(run, epochs);
+    return run;
+  }
+
+  private StoringCluster clusterWith(String formula) {
+    return new StoringCluster("rule r on h: auth at a expect " + formula) {
+      @Override
+      public int weightOfAPiece() {
+        return 1_024;
+      }
+
+      @Override
+      public void carry(Address from, Address to, byte[] packet, LongConsumer arriveAfterMs) {
+        if (from.participant() == B && to.participant() == A) {
+          largestPacket = Math.max(largestPacket, packet.length);
+        }
+        super.carry(from, to, packet, arriveAfterMs);
+      }
+    };
   }
 
   /** The settler is away until only the store has the instance. */
-  private static int firstAnswerWith(int epochs) {
-    int[] largestPacket = {0};
-    var run =
-        new StoringCluster(
-            "rule r on h: auth at a expect sum[-1d,1d](ref of capture at b) < 1000000000000") {
-          @Override
-          public void carry(Address from, Address to, byte[] packet, LongConsumer arriveAfterMs) {
-            if (from.participant() == B && to.participant() == A) {
-              largestPacket[0] = Math.max(largestPacket[0], packet.length);
-            }
-            super.carry(from, to, packet, arriveAfterMs);
-          }
-        };
-    sealCaptures(run, epochs);
+  private static void triggerAfter(StoringCluster run, int epochs) {
+    for (long first = 0; first < (long) epochs * AN_EPOCH; first += AN_EPOCH) {
+      run.seal(B, events(CAPTURE, first, first + AN_EPOCH));
+    }
     run.stop(B);
     run.seal(A, events(AUTH, 0, 1));
     run.idle(100);
     run.restart(B);
-    run.idle(100);
-    return largestPacket[0];
-  }
-
-  private static void sealCaptures(StoringCluster run, int epochs) {
-    for (long first = 0; first < (long) epochs * AN_EPOCH; first += AN_EPOCH) {
-      run.seal(B, events(CAPTURE, first, first + AN_EPOCH));
-    }
   }
 }

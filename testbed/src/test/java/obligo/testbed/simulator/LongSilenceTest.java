@@ -66,7 +66,8 @@ class LongSilenceTest {
           usual.foldEvery(),
           usual.opensLive(),
           usual.instanceBytes(),
-          usual.ofSettler());
+          usual.ofSettler(),
+          usual.judgementBytes());
     }
 
     void runWithoutB(int epochs) {

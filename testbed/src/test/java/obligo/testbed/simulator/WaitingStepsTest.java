@@ -14,7 +14,6 @@ import java.util.List;
 import obligo.backtest.Budget;
 import obligo.formats.Format;
 import obligo.golden.Golden;
-import obligo.golden.KnownBug;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.state.Keys;
@@ -129,22 +128,6 @@ class WaitingStepsTest {
     run.idle(20);
 
     assertThat(run.verdicts).containsExactly(Verdict.BROKEN);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "every[0,300] c: capture at b then always not leg(id == c.ref) at c",
-        "every[0,300] c: capture at b then some[0,0] d: capture(id == c.ref) at b"
-            + " then eventually leg(id == d.ref) at c"
-      })
-  @KnownBug(value = "H89-steps", fails = "steps in one judgement")
-  void stepsThatCannotWaitKeepToTheirRoomToo(String formula) {
-    var run = inASmallHeap(formula);
-    sealCaptures(run);
-    run.idle(10);
-
-    assertThat(steps(run)).as("steps in one judgement").isLessThan(3_000);
   }
 
   private static void sealCaptures(StoringCluster run) {

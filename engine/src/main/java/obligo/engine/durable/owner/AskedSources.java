@@ -69,7 +69,9 @@ public final class AskedSources {
     this.instances = instances;
     digest = context.newDigest();
     divisions = new Divisions(context);
-    waiting = new WaitingMatches(context, instances, byNumber::get);
+    waiting =
+        new WaitingMatches(
+            context, instances, new SpilledMatches(context, instances, this), byNumber::get);
     Progress.HEARD.forEach(
         context.tables(),
         (in, number) -> {
@@ -427,7 +429,8 @@ public final class AskedSources {
             rows.setPrefixBits(rows.size() - 1, context.durability().prefixBits());
           } else if (through < 0
               && instance.takesTotals(lookup)
-              && instance.matchesOf(lookup) == 0) {
+              && instance.matchesOf(lookup) == 0
+              && waiting.horizonOf(instance, lookup) == Epochs.FOREVER) {
             // A total that repeated some match could not be told from a new one.
             rows.setTakesTotals();
             rows.setDueAtEnd(rows.size() - 1, true);

@@ -56,6 +56,9 @@ public final class DurableOwner {
 
     boolean isNewlyIncluded;
 
+    /** Whether some came before their cursor included it. */
+    boolean isAheadOfItsCursor;
+
     /** Whether a deadline or one of its steps calls for a judgement. */
     boolean isDue;
   }
@@ -275,7 +278,7 @@ public final class DurableOwner {
   }
 
   private void countWait(InstanceId id, AskedSource asked, long epoch, Waits waits) {
-    StoredInstance instance = instances.get(id);
+    StoredInstance instance = sources.waiting().spilled().has(id) ? null : instances.get(id);
     if (instance == null || sources.waiting().hasHorizon(instance)) {
       return;
     }
@@ -356,7 +359,11 @@ public final class DurableOwner {
       }
     }
     byRow.forEach(
-        (id, found) -> arrivingFor(id).matches.add(new Told(found, asked.heard().through(id))));
+        (id, found) -> {
+          Arrival arrival = arrivingFor(id);
+          arrival.matches.add(new Told(found, asked.heard().through(id)));
+          arrival.isAheadOfItsCursor |= !id.isBefore(asked.heard().cursor().end());
+        });
     Frontier told = asked.heard().cursor().through();
     List<Lasting.Tag> included = asked.follow(news);
     included.forEach(tag -> arrivingFor(tag.instance()).isNewlyIncluded = true);
@@ -380,7 +387,8 @@ public final class DurableOwner {
     int work = 0;
     for (; work < budget && !arriving.isEmpty(); work++) {
       var next = arriving.pollFirstEntry();
-      StoredInstance instance = instances.get(next.getKey());
+      StoredInstance instance =
+          spillsAllOf(next.getKey(), next.getValue()) ? null : instances.get(next.getKey());
       work += context.tables().takeRowsWaited();
       if (instance == null) {
         continue;
@@ -404,10 +412,28 @@ public final class DurableOwner {
     return work;
   }
 
+  /** Whether an instance that has outgrown the heap need not even be read for its news. */
+  private boolean spillsAllOf(InstanceId id, Arrival arrival) {
+    SpilledMatches spilled = sources.waiting().spilled();
+    StoredInstance head = spilled.headOf(id);
+    if (head == null) {
+      return false;
+    }
+    arrival.matches.replaceAll(
+        told ->
+            new Told(spilled.keepWhatFollows(head, told.matches(), told.heard()), told.heard()));
+    arrival.matches.removeIf(told -> told.matches().size() == 0);
+    return arrival.matches.isEmpty() && !arrival.isDue && !arrival.isNewlyIncluded;
+  }
+
   private void add(Arrival arrival, StoredInstance instance) {
-    instance.hasOnlyNewEpochs = !arrival.isNewlyIncluded;
+    instance.hasOnlyNewEpochs = !arrival.isNewlyIncluded && !arrival.isAheadOfItsCursor;
     var filter = new RepeatFilter(instances, sources, instance);
-    arrival.matches.forEach(told -> filter.add(told.matches(), told.heard()));
+    SpilledMatches spilled = sources.waiting().spilled();
+    for (Told told : arrival.matches) {
+      filter.add(spilled.keepWhatDoesNotFit(instance, told.matches(), told.heard()), told.heard());
+    }
+    arrival.matches.clear(); // The judgement may need their heap.
     instance.noteTotals();
   }
 

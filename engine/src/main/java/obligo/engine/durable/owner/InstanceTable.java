@@ -49,6 +49,7 @@ public final class InstanceTable {
   private static final int USUAL_BYTES = 64;
   private static final int ROWS_A_READ = 64;
   private static final int BYTES_A_PAGE = 1 << 20;
+  private static final int MANY_MATCHES = 1 << 16;
   private static final long IS_LARGE = 1L << Integer.SIZE;
   private static final long HAS_STEPS = IS_LARGE << 1;
   private static final long DELAY_UNIT = HAS_STEPS << 1;
@@ -133,6 +134,12 @@ public final class InstanceTable {
   @Nullable StoredInstance get(InstanceId id) {
     byte[] value = tables.get(Table.INSTANCES, InstanceKeys.of(id));
     return value == null ? null : read(id, new ByteReader(value));
+  }
+
+  /** A row without its steps and matches, however many those are. It must not be put. */
+  @Nullable StoredInstance headOf(InstanceId id) {
+    byte[] value = tables.get(Table.INSTANCES, InstanceKeys.of(id));
+    return value == null ? null : read(id, new ByteReader(value), /* isWhole= */ false);
   }
 
   /** Up to so many rows. There are fewer if they are large, but none only in the last page. */
@@ -269,6 +276,10 @@ public final class InstanceTable {
   }
 
   StoredInstance read(InstanceId key, ByteReader in) {
+    return read(key, in, /* isWhole= */ true);
+  }
+
+  private StoredInstance read(InstanceId key, ByteReader in, boolean isWhole) {
     StoredInstance.Step step = StepOrder.isStep(key) ? readStep(in) : null;
     InstanceId id = step == null ? key : step.instance();
     BatchBytes codec = codecOf(versionOf(id));
@@ -280,7 +291,9 @@ public final class InstanceTable {
         new StoredInstance(key, step, versionOf(id), ruleOf(id), isLarge, trigger, head.index());
     instance.delay = (int) (head.flagged % OUTLIVED_A_LOSS / DELAY_UNIT);
     instance.openThrough = head.flagged >= OUTLIVED_A_LOSS ? in.readVarint() : -1;
-    if ((head.flagged & HAS_STEPS) != 0) {
+    if (!isWhole) {
+      return instance;
+    } else if ((head.flagged & HAS_STEPS) != 0) {
       instance.steps =
           IntStream.range(0, in.readCount()).mapToObj(_ -> InstanceKeys.read(in)).toList();
     }
@@ -288,7 +301,12 @@ public final class InstanceTable {
       instance.matchesAfterFolding = in.readInt();
       instance.residual = ResidualCodec.read(in, instance.rule);
     }
-    while (in.hasMore()) {
+    for (int bytes = in.remaining(); in.hasMore(); ) {
+      if (instance.matches.size() == MANY_MATCHES) {
+        // To double their array would leave up to half of it unused.
+        long all = (long) MANY_MATCHES * bytes / (bytes - in.remaining());
+        instance.matches.reserve((int) (all + MANY_MATCHES));
+      }
       int slot = lookupOf(instance, in.readInt()).slot();
       reports.addMatch(
           instance,

@@ -101,6 +101,7 @@ final class Judge {
     waiting.giveNext(instance);
     Map<StoredSteps.Subject, StoredInstance> ownSteps =
         instance.rule.steps().isEmpty() ? Map.of() : steps.askedOf(instance);
+    waiting.spilled().giveNext(instance, ownSteps.values());
     StoredSteps.Finder stepOf = steps.finder(instance, ownSteps);
     Decision decision = isInDoubt(instance) ? decideAsOfTheLoss(instance, stepOf) : null;
     if (decision == null && !isInDoubt(instance)) {
@@ -118,8 +119,10 @@ final class Judge {
       ownSteps.values().forEach(steps::end);
       steps.end(instance);
     } else {
-      write(instance, ownSteps.values());
-      if (waiting.hasHorizon(instance) && waiting.admit(instance, known.awaited)) {
+      known.releaseFacts();
+      boolean hasRoomAgain =
+          waiting.spilled().noteJudged(instance, write(instance, ownSteps.values()));
+      if (waiting.admit(instance, known.awaited) || hasRoomAgain) {
         steps.forerunners().wake(instance.id);
       }
     }
@@ -313,24 +316,26 @@ final class Judge {
     return matches;
   }
 
-  /** A step goes once no match calls for it. */
-  private void write(StoredInstance instance, Collection<StoredInstance> ownSteps) {
+  /** A step goes once no match calls for it. Returns those that stay. */
+  private List<StoredInstance> write(StoredInstance instance, Collection<StoredInstance> ownSteps) {
+    List<StoredInstance> kept = new ArrayList<>();
     if (!ownSteps.isEmpty()) {
       Set<StoredInstance> calledFor =
           known.steps.stream().map(StoredFacts.Answering::row).collect(Collectors.toSet());
-      List<InstanceId> kept = new ArrayList<>();
       for (StoredInstance step : ownSteps) {
         if (known.mayLackCauseOf(step) || calledFor.contains(step)) {
-          kept.add(step.id);
+          kept.add(step);
           writeIfChanged(step);
         } else {
           steps.end(step);
         }
       }
-      instance.isChanged |= !kept.equals(instance.steps);
-      instance.steps = kept;
+      List<InstanceId> ids = kept.stream().map(step -> step.id).toList();
+      instance.isChanged |= !ids.equals(instance.steps);
+      instance.steps = ids;
     }
     writeIfChanged(instance);
+    return kept;
   }
 
   private void writeIfChanged(StoredInstance row) {

@@ -109,10 +109,17 @@ final class StoredFacts {
     }
   }
 
-  /** Forgets the last instance if it was large, and frees the heap that it has taken. */
-  void releaseMemory() {
+  /** Spoils the facts if they are large, so that their heap is free for writing the rows. */
+  void releaseFacts() {
     if (matches + steps.size() > MOST_KEPT) {
       facts.releaseMemory();
+    }
+  }
+
+  /** Forgets the last instance if it was large, and frees the heap that it has taken. */
+  void releaseMemory() {
+    releaseFacts();
+    if (matches + steps.size() > MOST_KEPT) {
       awaited = new ArrayList<>();
       steps = new ArrayList<>();
     }

@@ -48,6 +48,7 @@ final class StoredFolding {
     return Residual.of(instance.formula(), instance.anchor(), facts);
   }
 
+  /** If it has no steps, the facts are spoilt. */
   static void fold(StoredInstance instance, StoredFacts known, PathMeter paths) {
     Residual residual = residualOf(instance, known.facts);
     long[] keepFrom = residual.keepFrom(known.facts);
@@ -55,6 +56,9 @@ final class StoredFolding {
     instance.dropMatches(slot -> keepFrom[slot]);
     known.steps.forEach(step -> step.row().dropMatches(_ -> keepFrom[step.slot()]));
     dropSpent(instance, residual, known);
+    if (known.steps.isEmpty()) {
+      known.releaseFacts(); // To add up takes about as much heap as those.
+    }
     List<@Nullable RunningTotals> totals = totalsOf(instance);
     int before = instance.matches.size();
     instance.matches = RunningTotals.addUp(instance.matches, totals::get);

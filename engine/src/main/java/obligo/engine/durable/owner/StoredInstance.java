@@ -201,8 +201,11 @@ final class StoredInstance {
 
   void keepMatches(IntPredicate rows) {
     Matches all = matches;
-    matches = new Matches();
     isChanged = true;
+    if (IntStream.range(0, all.size()).allMatch(rows)) {
+      return; // They may be too many to have twice.
+    }
+    matches = new Matches();
     for (int row = 0; row < all.size(); row++) {
       if (rows.test(row)) {
         matches.add(

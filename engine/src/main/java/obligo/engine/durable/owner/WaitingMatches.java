@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -39,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  * <p>No match may wait that could decide its instance. So they wait only for an {@link
  * AwaitedNode}, and only while that is behind them, even if the steps then outgrow their room.
  *
+ * <p>It also speaks for the {@link SpilledMatches}, which give horizons too.
+ *
  * <pre>
  * key = letter 0 instance                             value = horizon
  * key = letter 0 instance epoch slot node position    value = report
@@ -61,6 +64,7 @@ final class WaitingMatches {
 
   private final Tables tables;
   private final InstanceTable instances;
+  private final SpilledMatches spilled;
   private final LongSupplier roomBytes;
   private final int owner;
   private final IntFunction<@Nullable AskedSource> sourceOfNode;
@@ -79,8 +83,10 @@ final class WaitingMatches {
   WaitingMatches(
       DurableContext context,
       InstanceTable instances,
+      SpilledMatches spilled,
       IntFunction<@Nullable AskedSource> sourceOfNode) {
     owner = context.node();
+    this.spilled = spilled;
     this.sourceOfNode = sourceOfNode;
     tables = context.tables();
     roomBytes = context.instanceBytes();
@@ -97,23 +103,35 @@ final class WaitingMatches {
     return row.step == null && row.rule.steps().binderSlots().contains(lookup.slot());
   }
 
+  SpilledMatches spilled() {
+    return spilled;
+  }
+
   boolean hasHorizon(StoredInstance row) {
-    return horizons.containsKey(row.id);
+    return horizons.containsKey(row.id) || spilled.has(row.id);
   }
 
   /** The last epoch of which a row has been given a lookup's matches, if they have come. */
   long horizonOf(StoredInstance row, Lookup lookup) {
+    return Math.min(ownHorizonOf(row, lookup), spilled.horizonOf(row, lookup));
+  }
+
+  private long ownHorizonOf(StoredInstance row, Lookup lookup) {
     Long horizon = horizons.isEmpty() ? null : horizons.get(row.id);
     return horizon != null && callsForSteps(row, lookup) ? horizon : Epochs.FOREVER;
   }
 
   /** No match of an earlier epoch waits. The journals must keep what its steps will read. */
   long firstEpoch() {
-    return horizons.values().stream().mapToLong(it -> it + 1).reduce(Epochs.FOREVER, Math::min);
+    return horizons.values().stream()
+        .mapToLong(it -> it + 1)
+        .reduce(spilled.firstEpoch(), Math::min);
   }
 
   Set<InstanceId> instances() {
-    return horizons.keySet();
+    Set<InstanceId> all = new TreeSet<>(horizons.keySet());
+    all.addAll(spilled.instances());
+    return all;
   }
 
   /** Keeps a new match, unless its row can take it. One that is told again is kept once. */
@@ -121,7 +139,7 @@ final class WaitingMatches {
     long epoch = news.epoch(at);
     if (callsForSteps(row, lookup)
         && row.matches.size() >= room()
-        && !hasHorizon(row)
+        && !horizons.containsKey(row.id)
         && isFullOfUnanswered(row)) {
       setHorizon(
           row.id,
@@ -129,7 +147,7 @@ final class WaitingMatches {
               .mapToLong(row.matches::epoch)
               .reduce(epoch, Math::max));
     }
-    if (epoch <= horizonOf(row, lookup)) {
+    if (epoch <= ownHorizonOf(row, lookup)) {
       return false;
     }
     ByteWriter key = keyOf(Progress.WAITING, row.id);
@@ -189,11 +207,19 @@ final class WaitingMatches {
    * should be judged again with more.
    */
   boolean admit(StoredInstance row, List<StoredFacts.Awaited> awaited) {
-    boolean mayGoOn = row.matches.size() < room() / 2 || !isAheadOfItsNode(row, awaited);
+    boolean mayGoOn =
+        !horizons.isEmpty()
+            && horizons.containsKey(row.id)
+            && mostThatFit(row) > 0
+            && (row.matches.size() < room() / 2 || !isAheadOfItsNode(row, awaited));
     if (mayGoOn) {
       admitted.add(row.id);
     }
     return mayGoOn;
+  }
+
+  private long mostThatFit(StoredInstance row) {
+    return spilled.room().freeFor(row) / JudgementRoom.bytesOfACause(row);
   }
 
   /**
@@ -205,7 +231,7 @@ final class WaitingMatches {
       return;
     }
     byte[] prefix = keyOf(Progress.WAITING, row.id).toByteArray();
-    long enough = row.matches.size() + room() / 2;
+    long enough = row.matches.size() + Math.clamp(mostThatFit(row), 1, room() / 2);
     long last = -1;
     for (byte[] from = prefix; ; ) {
       List<Row> rows = tables.scan(Table.PROGRESS, from, Keys.endOf(prefix), ROWS_A_READ);
@@ -226,15 +252,20 @@ final class WaitingMatches {
         tables.delete(Table.PROGRESS, each.key());
       }
       if (rows.size() < ROWS_A_READ) {
-        end(row);
+        removeHorizon(row);
         return;
       }
       from = Keys.after(rows.getLast().key());
     }
   }
 
-  /** Takes a row's horizon away. Whatever still waits for it will be deleted. */
+  /** Notes that a row goes. Whatever still waits for it will be deleted. */
   void end(StoredInstance row) {
+    spilled.end(row);
+    removeHorizon(row);
+  }
+
+  private void removeHorizon(StoredInstance row) {
     if (!horizons.isEmpty() && horizons.remove(row.id) != null) {
       tables.delete(Table.PROGRESS, keyOf(Progress.HORIZON, row.id).toByteArray());
       admitted.remove(row.id);
@@ -244,7 +275,9 @@ final class WaitingMatches {
 
   /** When all instances that have a horizon are to be judged next. */
   long dueMs() {
-    return horizons.isEmpty() ? Long.MAX_VALUE : judgedAtMs + pauseMs;
+    return horizons.isEmpty() && spilled.instances().isEmpty()
+        ? Long.MAX_VALUE
+        : judgedAtMs + pauseMs;
   }
 
   Set<InstanceId> takeDue(long nowMs) {
@@ -258,7 +291,7 @@ final class WaitingMatches {
 
   /** Deletes up to so many matches of instances that have ended. Fewer only if that is all. */
   int sweep(int limit) {
-    int work = 0;
+    int work = spilled.sweep(limit);
     while (sweepFrom != null && work < limit) {
       List<Row> rows = tables.scan(Table.PROGRESS, sweepFrom, Keys.endOf(firstKey()), limit);
       sweepFrom = rows.size() < limit ? null : Keys.after(rows.getLast().key());
@@ -277,9 +310,14 @@ final class WaitingMatches {
     return work;
   }
 
+  /** Notes that some instance has begun to wait, or has got further. */
+  void noteChange() {
+    pauseMs = LEAST_PAUSE_MS;
+  }
+
   private void setHorizon(InstanceId id, long epoch) {
     horizons.put(id, epoch);
-    pauseMs = LEAST_PAUSE_MS;
+    noteChange();
     var value = new ByteWriter(Long.BYTES);
     value.writeVarint(epoch);
     tables.put(Table.PROGRESS, keyOf(Progress.HORIZON, id).toByteArray(), value.toByteArray());

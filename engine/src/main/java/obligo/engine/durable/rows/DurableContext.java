@@ -15,6 +15,7 @@ import obligo.state.Tables;
  * What the owner and the settler of one node's durable path share.
  *
  * @param instanceBytes the heap that open instances may take on the other paths
+ * @param judgementBytes the heap that one stored instance may take while it is judged
  * @param sender sends a frame to a node, which may be this one
  */
 public record DurableContext(
@@ -26,6 +27,7 @@ public record DurableContext(
     Tables tables,
     Durability durability,
     LongSupplier instanceBytes,
+    long judgementBytes,
     Peers peers,
     ObjIntConsumer<Lasting> sender,
     PathMeter paths) {

@@ -82,7 +82,10 @@ public enum Progress {
   HORIZON('m'),
 
   /** From version 10: the {@code WaitingMatches}. */
-  WAITING('M');
+  WAITING('M'),
+
+  /** From version 11: the {@code SpilledMatches}. */
+  SPILLED('S');
 
   private final byte letter;
 

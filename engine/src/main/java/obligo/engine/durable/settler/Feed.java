@@ -104,6 +104,9 @@ public final class Feed {
   private final Deque<Stored> stored = new ArrayDeque<>();
   private final Deque<PastSearch> searches = new ArrayDeque<>();
 
+  /** About the first instance that the cursor lacks. */
+  private final ToldPast toldPast = new ToldPast();
+
   private final SatisfiedRows satisfied;
   private final NewsSchedule schedule;
 
@@ -311,18 +314,36 @@ public final class Feed {
   }
 
   /**
-   * Keeps a busy key's past from filling the heap. One instance's is never divided. Returns whether
-   * it had to.
+   * Keeps a busy key's past from filling the heap. One instance's is divided by epochs instead: see
+   * {@link ToldPast}. Returns whether it had to.
    */
   public boolean limitSearches() {
-    if (searches.stream().mapToLong(PastSearch::found).sum() > (long) MOST_PIECES_SEARCHED * piece
-        && searches.getFirst().first().next().isBefore(searches.getLast().end())) {
+    if (haveSearchesFoundTooMuch() && !searchesOneInstance()) {
       // A search takes the rest of its last instance along, and so may be larger than was allowed.
       rowsAtOnce = Math.ceilDiv(Math.min(rowsAtOnce, rowsSearched()), 4);
       putSearchesBack();
       return true;
     }
     return false;
+  }
+
+  private boolean haveSearchesFoundTooMuch() {
+    return searches.stream().mapToLong(PastSearch::found).sum()
+        > (long) MOST_PIECES_SEARCHED * piece;
+  }
+
+  private boolean searchesOneInstance() {
+    return !searches.getFirst().first().next().isBefore(searches.getLast().end());
+  }
+
+  /** The rest is searched for once the owner has taken these. */
+  private void tellASpanOfThePast() {
+    if (haveSearchesFoundTooMuch()
+        && searchesOneInstance()
+        && searches.getFirst().giveFirstSpan(piece, this::add)) {
+      send(Cursor.NO_MARK, 0);
+      putSearchesBack();
+    }
   }
 
   private void putSearchesBack() {
@@ -362,6 +383,7 @@ public final class Feed {
     if (!absent.isEmpty()) {
       awaitTheLeftOut();
     }
+    tellASpanOfThePast();
     while (hasCredit()) {
       if (!searches.isEmpty()
           && searches.getFirst().advance(nowMs)
@@ -370,6 +392,7 @@ public final class Feed {
         search.forEach(this::add);
         addGaps(covered(search.gaps()));
         search.cancel();
+        toldPast.clear();
         end = search.end();
         send(search.mark(), search.size());
         offerToTakePrefixes();
@@ -405,7 +428,7 @@ public final class Feed {
       needsWholeKeys = true;
       tell(new Lasting.NeedsWholeKeys());
     } else {
-      searches.add(new PastSearch(context, rows, sought, nodes, upTo, leftOut.keySet()));
+      searches.add(new PastSearch(context, rows, sought, nodes, upTo, leftOut.keySet(), toldPast));
       searches.getLast().endWithUnknownStatesAt(knowingNoState.stream().toArray());
     }
   }

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import obligo.engine.durable.rows.AskedRows;
 import obligo.engine.durable.rows.DurableContext;
+import obligo.engine.durable.rows.Weight;
 import obligo.model.Epochs;
 import obligo.planner.Query;
 import obligo.planner.Values;
@@ -47,6 +49,7 @@ final class PastSearch {
   private final int[] nodes;
   private final Frontier upTo;
   private final Set<Integer> leftOut;
+  private final ToldPast told;
   private final Leg ofAll;
 
   /** Every member has fed this epoch. Hubs that have yet to answer so far are only slow. */
@@ -69,7 +72,9 @@ final class PastSearch {
       SoughtKeys sought,
       int[] nodes,
       Frontier upTo,
-      Set<Integer> leftOut) {
+      Set<Integer> leftOut,
+      ToldPast told) {
+    this.told = told;
     this.leftOut = leftOut;
     this.context = context;
     this.stored = stored;
@@ -220,16 +225,7 @@ final class PastSearch {
         }
       }
     }
-    legs()
-        .forEach(
-            leg ->
-                leg.forEach(
-                    found -> {
-                      if (found.epoch() <= upTo.at(found.node())
-                          && legOf(found.node()).equals(leg)) {
-                        taker.accept(found);
-                      }
-                    }));
+    forEachSearched(taker);
     for (int row = stored.first(); row < stored.end() && knowingNoState.length > 0; row++) {
       for (int node : stored.queryAt(row) instanceof Query.States ? knowingNoState : new int[0]) {
         if (upTo.at(node) < stored.batch().obligations().to(row)) {
@@ -240,13 +236,74 @@ final class PastSearch {
     later.forEach(taker);
   }
 
+  /**
+   * Gives the matches of the first epochs that all have answered for, and notes them as told. It
+   * does nothing, and returns false, if they are fewer than so many. Otherwise it must be
+   * cancelled.
+   */
+  boolean giveFirstSpan(int least, Consumer<Feed.Found> taker) {
+    Map<Tag, Long> ends = new HashMap<>();
+    for (SoughtKeys.Key key : sought.keys()) {
+      int row = key.row();
+      if (stored.queryAt(row) instanceof Query.Events
+          && !stored.batch().obligations().needsAny(row)
+          && stored.batch().obligations().prefixBits(row) == 0
+          && !stored.batch().takesTotals(row)) {
+        ends.put(stored.batch().tags().get(row), answeredByAll(key));
+      }
+    }
+    List<Feed.Found> span = new ArrayList<>();
+    forEachSearched(
+        found -> {
+          if (found.epoch() <= ends.getOrDefault(found.tag(), -1L)) {
+            span.add(found);
+          }
+        });
+    var weight = new Weight();
+    span.forEach(found -> weight.add(found.report()));
+    if (weight.rows() < least) {
+      return false;
+    }
+    span.forEach(taker);
+    ends.forEach((tag, epoch) -> told.through.merge(tag, epoch, Math::max));
+    told.gaps.addAll(gaps());
+    return true;
+  }
+
+  private long answeredByAll(SoughtKeys.Key key) {
+    long least = Epochs.FOREVER;
+    for (int node : nodes) {
+      AskedRows.Row asked = legOf(node).rows.get(key);
+      long through = asked == null ? Epochs.FOREVER : asked.through().at(node);
+      least = leftOut.contains(node) ? least : Math.min(least, Math.min(through, upTo.at(node)));
+    }
+    return least;
+  }
+
+  private void forEachSearched(Consumer<Feed.Found> taker) {
+    legs()
+        .forEach(
+            leg ->
+                leg.forEach(
+                    found -> {
+                      if (found.epoch() <= upTo.at(found.node())
+                          && legOf(found.node()).equals(leg)) {
+                        taker.accept(found);
+                      }
+                    }));
+  }
+
   private Feed.Found valueOf(int row, int node, long epoch, int value) {
     Tag tag = stored.batch().tags().get(row);
     return new Feed.Found(tag, node, epoch, value, Values.NONE, Matches.NO_WITNESS, null);
   }
 
   List<Gap> gaps() {
-    return Stream.concat(sought.gaps().stream(), legs().flatMap(leg -> leg.asked.gaps().stream()))
+    return Stream.of(
+            told.gaps.stream(),
+            sought.gaps().stream(),
+            legs().flatMap(leg -> leg.asked.gaps().stream()))
+        .flatMap(each -> each)
         .toList();
   }
 
@@ -257,6 +314,10 @@ final class PastSearch {
   /** A row about a state needs the value as of now, since it will hear only of changes. */
   private long from(int row) {
     long from = stored.batch().obligations().from(row);
+    Long through = told.through.isEmpty() ? null : told.through.get(stored.batch().tags().get(row));
+    if (through != null) {
+      return Math.max(from, Epochs.plus(through, 1));
+    }
     return stored.queryAt(row) instanceof Query.States ? Math.clamp(upTo.least(), 0, from) : from;
   }
 
@@ -271,7 +332,7 @@ final class PastSearch {
       Obligations batch = stored.batch().obligations();
       for (SoughtKeys.Key key : sought.keys()) {
         int row = key.row();
-        if (from(row) <= last) {
+        if (from(row) <= Math.min(batch.to(row), last) && from(row) < Epochs.FOREVER) {
           rows.put(
               key,
               asked.add(
