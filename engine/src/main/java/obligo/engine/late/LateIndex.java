@@ -59,9 +59,12 @@ final class LateIndex {
             switch (matcher.matches(eventOf(late))) {
               case TRUE -> true;
               case FALSE -> false;
-              case UNKNOWN -> basis.mayHaveMatchIn().test(late.saved());
+              case UNKNOWN -> basis.mayHaveMatchIn().test(late.saved(), late.saved());
             };
-    return ofAnyType.hasAnyAcross(first, last, mayMatter)
+    // One with no fields stands for events that may be saved in any of its epochs.
+    Predicate<DelayedEvent> mayHoldAMatch =
+        span -> basis.mayHaveMatchIn().test(span.earliest(), span.saved());
+    return ofAnyType.hasAnyAcross(first, last, mayMatter.and(mayHoldAMatch))
         || (candidates != null
             && candidates.hasAnyAcross(first, last, mayMatter.and(counts).and(matches)));
   }

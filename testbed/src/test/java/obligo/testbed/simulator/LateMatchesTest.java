@@ -297,6 +297,51 @@ class LateMatchesTest {
     assertThat(nodes.verdicts).containsExactly(UNDECIDED, Verdict.BROKEN);
   }
 
+  /**
+   * The only capture of the first sale is in the flood, and came before that sale. The second's is
+   * on time, and the third has none.
+   */
+  @ParameterizedTest
+  @CsvSource({"b, 3", "all, 3", "b, 10000", "all, 10000"})
+  void norOneThatIsSavedAfterIt(String place, long storedAtAge) {
+    var nodes =
+        RelocationTest.cluster(
+            "rule r on x: auth at a expect eventually[0,50] capture(id == x.id) at " + place,
+            storedAtAge);
+    nodes.idle(20);
+    nodes.seal(A, events(AUTH, 1, 2));
+    nodes.seal(A, events(AUTH, -2, 0));
+    nodes.end(B, late(Batch.sealed(nodes.epoch, events(CAPTURE, 1, 20_001)), 20_000, 10));
+    nodes.idle(10);
+    nodes.seal(B, events(CAPTURE, -2, -1));
+    nodes.idle(100);
+    assertThat(nodes.verdicts).containsExactly(UNDECIDED, MET, Verdict.BROKEN);
+  }
+
+  /**
+   * One of 41 captures is in the flood, and came before the window. The others are saved later, so
+   * a total would have their date.
+   */
+  @ParameterizedTest
+  @CsvSource({"b, 3", "all, 3", "b, 10000", "all, 10000"})
+  void aTotalHidesNoMatchThatIsInAFlood(String place, long storedAtAge) {
+    var nodes =
+        RelocationTest.cluster(
+            ("rule r on x: auth at a expect count[-1100,0](capture(id == x.id) at %s) <= 40"
+                    + " or always[20,20] not leg() at c")
+                .formatted(place),
+            storedAtAge);
+    nodes.idle(20);
+    nodes.end(B, late(Batch.sealed(nodes.epoch, events(CAPTURE, 1, 20_001)), 20_000, 15));
+    IntStream.range(0, 40).forEach(_ -> nodes.seal(B, events(CAPTURE, 1, 2)));
+    nodes.idle(1110 - (int) nodes.epoch);
+    nodes.seal(A, events(AUTH, 1, 2));
+    nodes.idle(19);
+    nodes.seal(StoringCluster.C, events(LEG, 1, 2));
+    nodes.idle(50);
+    assertThat(nodes.verdicts).containsExactly(UNDECIDED);
+  }
+
   @Test
   void aStateIsUnknownFromWhenItsLateChangeHappened() {
     StoringCluster nodes =

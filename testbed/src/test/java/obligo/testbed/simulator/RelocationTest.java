@@ -23,6 +23,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import obligo.formats.BatchBytes;
 import obligo.formats.ByteReader;
 import obligo.golden.KnownBug;
@@ -263,19 +264,33 @@ class RelocationTest {
     assertThat(decidedShare(List.of(), STEPS_AND_SUMMARIES)).isGreaterThan(0.5);
   }
 
-  /** Fails if any verdict but undecided differs. */
+  @Test
+  void soItIsWhereTheEarlierLateEventsHaveLostTheirFields() {
+    var all = Stream.of(ALWAYS_DECIDED, OTHERS, STEPS_AND_SUMMARIES).flatMap(List::stream).toList();
+    assertThat(decidedShare(List.of(), all, /* floods= */ true)).isGreaterThan(0.2);
+  }
+
   private static double decidedShare(List<String> alwaysDecided, List<String> others) {
+    return decidedShare(alwaysDecided, others, /* floods= */ false);
+  }
+
+  /** Fails if any verdict but undecided differs. */
+  private static double decidedShare(
+      List<String> alwaysDecided, List<String> others, boolean floods) {
     long decided = 0;
     long all = 0;
     for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
       var random = new Random(seed * 7919L);
       String rules = rules(alwaysDecided, others, random);
       List<List<DelayedEvent>> saved = eventsByNode(random);
+      Map<String, String> truth = verdicts(cluster(rules, NEVER), onTime(saved), 0);
+      if (floods) {
+        flood(saved.get(B), random.nextInt(12, 30));
+      }
       boolean stores = seed % 2 == 1;
       Map<String, String> got =
           verdicts(
               cluster(rules, stores ? 3 : NEVER), saved, seed % 4 < 2 ? 0 : 1 + random.nextInt(60));
-      Map<String, String> truth = verdicts(cluster(rules, NEVER), onTime(saved), 0);
 
       assertThat(got.keySet()).as("seed %d", seed).isEqualTo(truth.keySet());
       all += got.size();
@@ -286,6 +301,12 @@ class RelocationTest {
       assertThat(truth).as("seed %d:%n%s", seed, rules).containsAllEntriesOf(got);
     }
     return (double) decided / all;
+  }
+
+  /** So many of other keys come late in that epoch that the node's earlier ones lose their fields. */
+  private static void flood(List<DelayedEvent> ofANode, int epoch) {
+    events(LEG, 1_000, 21_000).forEach(it -> ofANode.add(new DelayedEvent(epoch - 1, epoch, it)));
+    ofANode.sort(Comparator.comparingLong(DelayedEvent::earliest));
   }
 
   /** No verdict can come before every late event has. */
@@ -373,7 +394,7 @@ class RelocationTest {
                 TreeMap::new));
   }
 
-  private static StoringCluster cluster(String rules, long storedAtAge) {
+  static StoringCluster cluster(String rules, long storedAtAge) {
     return new StoringCluster(rules) {
       @Override
       public long durableAgeEpochs() {
