@@ -124,6 +124,26 @@ class RefusedPostsTest {
     assertThat(verdictsAfter(folder, "cut with no digest", "same")).containsExactly("broken");
   }
 
+  @ParameterizedTest
+  @CsvSource({"u1, broken", "u2, undecided"})
+  void aLoneBadRecordLeavesNoGapOnceOneWithItsIdIsSaved(
+      String uid, String verdict, @TempDir Path folder) throws IOException {
+    String source = SOURCE.replace("'500ms'", "'5s', 'id': ['/uid']");
+    String line = "{\"type\": \"%s\", \"id\": %s, \"uid\": \"%s\", \"ts\": %d}\n";
+    try (var cluster = LocalServers.withSources(folder, source).startAll()) {
+      long timeMs = System.currentTimeMillis();
+      Await.until(
+          "it asks", () -> post(cluster, "a", "", line.formatted("ask", 0, "u0", timeMs)) == 200);
+      Await.until("it serves", () -> post(cluster, "b", "&until=" + timeMs, "") == 200);
+      String bad = line.formatted("reply", "\"seven\"", "u1", timeMs + 100);
+      Await.until("it refuses", () -> post(cluster, "b", "", bad) == 400);
+      String good = line.formatted("reply", 7, uid, timeMs + 100);
+      Await.until("it saves", () -> post(cluster, "b", "", good) == 200);
+      tickUntilJudged(cluster, 1);
+      assertThat(verdicts(cluster)).containsExactly(verdict);
+    }
+  }
+
   private static List<String> verdictsAfter(Path folder, String first, String second)
       throws IOException {
     try (var cluster = LocalServers.withSources(folder, SOURCE.replace("500ms", "5s")).startAll()) {

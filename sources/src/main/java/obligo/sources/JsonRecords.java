@@ -25,6 +25,11 @@ final class JsonRecords implements RecordReader {
     /** The same for its node. */
     @Nullable String node();
 
+    /** The id of the last object, if only its fields are bad and they are no part of that. */
+    default SourceRecord.@Nullable Id id() {
+      return null;
+    }
+
     @Override
     default void close() {}
   }
@@ -122,7 +127,7 @@ final class JsonRecords implements RecordReader {
     } catch (BadInput _) {
       // Its writer has been told what is wrong.
       if (line > 0) {
-        post.addBadLine(maker.timeOrNone(decoder.time(), nowMs));
+        post.addBadLine(maker.timeOrNone(decoder.time(), nowMs), decoder.id());
       } else {
         post.addUnreadPart();
       }

@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Its good records are known by their times and events. A corrected line has nothing sure in
  * common with the bad one, and another record may have the same time. So it is known by what
  * follows it: the post's last good record returns in the same place only if no line before it was
- * left out. Nothing shows that a bad line after that record has been corrected. A post of which no
- * record was read is known only by the digest of its body, if its writer has stated one.
+ * left out. A single bad line after that record is known by its time and its id, if no other event
+ * can have that. Nothing shows that any other has been corrected. A post of which no record was
+ * read is known only by the digest of its body, if its writer has stated one.
  *
  * <pre>
  * text = base 64 of: span span span count (time mark)* placeOfLast knownTypes digest
@@ -73,6 +74,9 @@ public final class RefusedPost {
   /** The bad line that was read last, if no line has followed. It may only be cut short. */
   private Span badAtTheEnd = Span.NONE;
 
+  /** What the only bad line after the last good record is known by, or 0. Notices lack it. */
+  private long markOfTheBadLine;
+
   /** Of its first, its newest and its last good record, since it may return in parts. */
   private List<Mark> marks = List.of();
 
@@ -109,7 +113,7 @@ public final class RefusedPost {
 
   void add(SourceRecord record) {
     if (record.flaw() != null) {
-      addBadLine(record.timeNs());
+      addBadLine(record.timeNs(), null);
       return;
     }
     endLine();
@@ -123,6 +127,7 @@ public final class RefusedPost {
       placeOfLast = placeOf(record, records);
       badBeforeLast = badBeforeLast.plus(badAfterLast);
       badAfterLast = Span.NONE;
+      markOfTheBadLine = 0;
     } else {
       hasPassedOver = true;
     }
@@ -141,10 +146,17 @@ public final class RefusedPost {
     return ids != null && !ids.isEmpty() && ids.stream().allMatch(isSaved);
   }
 
-  /** A line that began as a record. */
-  void addBadLine(long timeNs) {
+  /**
+   * A line that began as a record.
+   *
+   * @param id what it would have with any fields, if that is known
+   */
+  void addBadLine(long timeNs, SourceRecord.@Nullable Id id) {
     ids = null;
     endLine();
+    boolean isAlone = badAfterLast.equals(Span.NONE) && !whole.hasUnknownTimes;
+    markOfTheBadLine =
+        isAlone && id != null && timeNs != SourceRecord.NO_TIME ? markOfAnId(timeNs, id) : 0;
     badAtTheEnd = timeNs == SourceRecord.NO_TIME ? Span.UNKNOWN : Span.at(Timestamps.toMs(timeNs));
     whole = whole.plus(badAtTheEnd);
     records++;
@@ -158,6 +170,7 @@ public final class RefusedPost {
   /** It held more, which may be of any time. */
   void addUnreadPart() {
     ids = null;
+    markOfTheBadLine = 0;
     whole = whole.plus(Span.UNKNOWN);
   }
 
@@ -205,14 +218,17 @@ public final class RefusedPost {
    */
   List<Doubts.Doubt> doubts(Predicate<Mark> isMissing, long unknownMs, long nowMs) {
     List<Long> missing = marks.stream().distinct().filter(isMissing).map(Mark::value).toList();
+    List<Long> ofTheEnd = markOfTheBadLine == 0 ? List.of() : List.of(markOfTheBadLine);
     List<Doubts.Doubt> all = new ArrayList<>();
     if (marks.isEmpty() && digest != 0) {
       whole.doubt(List.of(digest), unknownMs, nowMs).forEach(all::add);
-    } else if (marks.isEmpty() || !missing.isEmpty()) {
+    } else if (marks.isEmpty()) {
+      whole.doubt(ofTheEnd, unknownMs, nowMs).forEach(all::add);
+    } else if (!missing.isEmpty()) {
       whole.doubt(missing, unknownMs, nowMs).forEach(all::add);
     }
     badBeforeLast.doubt(List.of(placeOfLast), unknownMs, nowMs).forEach(all::add);
-    badAfterLast.plus(badAtTheEnd).doubt(List.of(), unknownMs, nowMs).forEach(all::add);
+    badAfterLast.plus(badAtTheEnd).doubt(ofTheEnd, unknownMs, nowMs).forEach(all::add);
     return all;
   }
 
@@ -224,6 +240,10 @@ public final class RefusedPost {
       count += record.follows() ? 0 : 1;
       if (record.matters()) {
         marks.add(markOf(record.timeNs(), record.event())).add(placeOf(record, count));
+        SourceRecord.Id id = record.id();
+        if (id != null && record.event() != null) {
+          marks.add(markOfAnId(record.timeNs(), id));
+        }
       }
     }
     return marks.build();
@@ -231,6 +251,10 @@ public final class RefusedPost {
 
   static long markOf(long timeNs, @Nullable Event event) {
     return ~timeNs + ((long) Objects.hashCode(event) << 32);
+  }
+
+  private static long markOfAnId(long timeNs, SourceRecord.Id id) {
+    return id.high() + SourceRecord.Id.GOLDEN_RATIO * timeNs;
   }
 
   /** Records are counted, from 1, and not events: a corrected line may give any number. */

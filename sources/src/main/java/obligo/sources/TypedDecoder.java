@@ -108,6 +108,9 @@ final class TypedDecoder implements JsonRecords.Decoder {
 
   private boolean hasGivenUp;
 
+  /** Null until the present record has been read to its end, and has each of them at most once. */
+  private RecordMaker.@Nullable Parts parts;
+
   /** With more than the pointer to the fields has, a member on the way is given twice. */
   private int stepsToFields;
 
@@ -132,6 +135,7 @@ final class TypedDecoder implements JsonRecords.Decoder {
     Arrays.fill(found, null);
     Arrays.fill(twice, null);
     recordsBehind++;
+    parts = null;
     draft = null;
     hasGivenUp = false;
     stepsToFields = 0;
@@ -140,16 +144,24 @@ final class TypedDecoder implements JsonRecords.Decoder {
     }
     findParts(plan.root, OptionalInt.empty());
     requirePartsOnce();
-    return List.of(
-        maker.make(
-            new RecordMaker.Parts(
-                found[TYPE],
-                found[TIME],
-                Arrays.asList(found).subList(ID, found.length),
-                found[NODE]),
-            this::event,
-            members,
-            nowMs));
+    parts =
+        new RecordMaker.Parts(
+            found[TYPE], found[TIME], Arrays.asList(found).subList(ID, found.length), found[NODE]);
+    return List.of(maker.make(parts, this::event, members, nowMs));
+  }
+
+  @Override
+  public SourceRecord.@Nullable Id id() {
+    Source.Identity identity = maker.shape().id();
+    if (parts == null || identity == null || identity.andFields()) {
+      return null;
+    }
+    try {
+      return maker.make(parts, EventType::blank, null, nowMs).id();
+    } catch (BadInput _) {
+      // More than its fields is bad, which is the answer.
+      return null;
+    }
   }
 
   /** A record that is passed over needs no id. */

@@ -79,6 +79,75 @@ class DoubtsTest {
     assertThat(node.gaps()).containsExactly(30_300L);
   }
 
+  /** A second good record with that type and that id would have been dropped as a repeat. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          ['/uid'] | sale   | 7 | 30350 | false
+          ['/uid'] | sale   | 8 | 30350 | true
+          ['/uid'] | opened | 7 | 30350 | true
+          ['/uid'] | other  | 7 | 30350 | true
+          ['/uid'] | sale   | 7 | 30360 | true
+          '/uid'   | sale   | 7 | 30350 | true
+          """)
+  void unlessARecordOfItsTypeAndTimeHasAnIdThatNoOtherEventHas(
+      String id, String type, int uid, int timeMs, boolean isAGap) {
+    for (String before : List.of("", withId("sale", "2", 6, 30_100))) {
+      TestNode node = steady(withIds(id));
+      node.refuse("a", before + withId("sale", "'one'", 7, 30_350));
+      node.failOverFor(0);
+      node.post("a", before);
+      node.post("a", withId(type, "1", uid, timeMs));
+      tickUntil(node, 60_000);
+      assertThat(node.gaps()).isEqualTo(isAGap ? List.of(30_300L) : List.of());
+    }
+  }
+
+  /** Each post holds, or may hold, a sale besides the one with the id 7, which alone returns. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'type': 'sale', 'n': 'x', 'uid': 8, 'ts': T}\n{'type': 'sale', 'n': 'x', 'uid': 7, 'ts': T}",
+        "{'type': 'sale', 'n': 'x', 'uid': 7, 'ts': T}\n{'type': 'sale', 'n': 'x', 'uid': 8, 'ts': T}",
+        "{'type': 'sale', 'n': 2, 'uid': 8, 'ts': T}\n{'type': 'sale', 'n': 'x', 'uid': 7, 'ts': T}",
+        "{'type': 'sale', 'n': 'x', 'uid': 7, 'ts': T}\n{'type': 'sale', 'n': 2, 'uid': 8, 'ts': T}",
+        "[{'type': 'sale', 'n': 'x', 'uid': 7, 'ts': T}, {'type': 'sale', 'n': 2, 'uid': 8, 'ts': T}]",
+        "{'type': 'sale', 'n': 'x', 'uid': 7, 'ts': T}\nnot json",
+        "{'type': 'sale', 'n': 'x', 'uid': 7, 'uid': 8, 'ts': T}",
+        "{'type': 'sale', 'n': 'x', 'ts': T, 'uid': 7",
+        "{'type': 'sale', 'uid': 7, 'ts': T, 'n': {'type': 'sale', 'n': 2, 'uid': 8, 'ts': T}"
+      })
+  void thatRecordAccountsForNothingElseOfItsPost(String post) {
+    TestNode node = steady(withIds("['/uid']"));
+    node.refuse("a", post.replace("T", Long.toString(Shop.NOON_MS + 30_350)));
+    node.post("a", withId("sale", "1", 7, 30_350));
+    tickUntil(node, 60_000);
+    assertThat(node.gaps()).contains(30_300L);
+  }
+
+  @Test
+  void norForWhatWasNotReadOfIt() {
+    TestNode node = steady(withIds("['/uid']"));
+    RefusedPost start = node.salvage(withId("sale", "'one'", 7, 30_350));
+    start.wasCutShort();
+    node.refuse("a", start);
+    node.post("a", withId("sale", "1", 7, 30_350));
+    tickUntil(node, 60_000);
+    assertThat(node.gaps()).contains(30_300L);
+  }
+
+  private static String withIds(String id) {
+    return "'time': '/ts', 'unit': 'ms', 'id': %s, %s".formatted(id, NAMED);
+  }
+
+  private static String withId(String type, String n, int uid, long timeMs) {
+    return "{'type': '%s', 'n': %s, 'uid': %d, 'ts': %d}\n"
+        .formatted(type, n, uid, Shop.NOON_MS + timeMs);
+  }
+
   @Test
   void aPostThatCannotBeReadMayHaveHeldAnyOpenTime() {
     TestNode node = steady(NAMED);
