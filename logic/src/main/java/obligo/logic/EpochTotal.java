@@ -18,8 +18,7 @@ import obligo.model.Field;
 record EpochTotal(Summary summary, Field field) implements UnaryOperator<List<Occurrence>> {
   @Override
   public List<Occurrence> apply(List<Occurrence> all) {
-    List<Occurrence> present =
-        all.stream().filter(each -> !field.isAbsentIn(eventOf(each))).toList();
+    List<Occurrence> present = withTheField(all);
     if (present.isEmpty()) {
       return List.of(all.getFirst());
     }
@@ -29,15 +28,43 @@ record EpochTotal(Summary summary, Field field) implements UnaryOperator<List<Oc
       case MAX -> List.of(Collections.max(present, Comparator.comparingLong(this::wordOf)));
       case DISTINCT ->
           present.stream().filter(each -> seen.add(Literal.of(eventOf(each), field))).toList();
-      case SUM -> sumOf(present);
+      case SUM -> standingFor(sumOf(present), present);
     };
   }
 
-  private List<Occurrence> sumOf(List<Occurrence> all) {
+  /**
+   * Their sum without some events. None are left only if the rest is nothing, and no amount can
+   * have cancelled another.
+   */
+  List<Occurrence> without(List<Occurrence> all, List<Event> taken) {
+    Occurrence first = all.getFirst();
+    List<Occurrence> amounts =
+        taken.stream()
+            .filter(event -> !field.isAbsentIn(event))
+            .map(event -> new Occurrence(event, first.node(), first.epoch(), first.position()))
+            .toList();
+    if (amounts.isEmpty()) {
+      return all;
+    }
+    BigInteger rest = sumOf(withTheField(all)).subtract(sumOf(amounts));
+    return field.declared().nonNegative() && rest.signum() <= 0
+        ? List.of()
+        : standingFor(rest, amounts);
+  }
+
+  private List<Occurrence> withTheField(List<Occurrence> all) {
+    return all.stream().filter(each -> !field.isAbsentIn(eventOf(each))).toList();
+  }
+
+  private BigInteger sumOf(List<Occurrence> all) {
     BigInteger sum = BigInteger.ZERO;
     for (Occurrence each : all) {
       sum = sum.add(BigInteger.valueOf(wordOf(each)).multiply(BigInteger.valueOf(each.times())));
     }
+    return sum;
+  }
+
+  private List<Occurrence> standingFor(BigInteger sum, List<Occurrence> all) {
     long unit = sum.signum() < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
     BigInteger[] unitsAndRest = sum.divideAndRemainder(BigInteger.valueOf(unit));
     int units = unitsAndRest[0].intValueExact();

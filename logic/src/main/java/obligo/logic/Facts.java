@@ -3,6 +3,7 @@ package obligo.logic;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -126,6 +127,17 @@ public final class Facts {
     slot(slot).rows().takeOne(epoch, node);
   }
 
+  /**
+   * Takes back some events, by their epochs, from a slot of which only the sum of that field is
+   * read. If an epoch's answers are still to come, the sum so far may be too low.
+   */
+  public void subtract(int slot, Field field, Map<Long, List<Event>> byEpoch) {
+    var total = new EpochTotal(Summary.SUM, field);
+    slot(slot)
+        .replaceEvents(
+            own -> total.without(own, byEpoch.getOrDefault(own.getFirst().epoch(), List.of())));
+  }
+
   /** Takes back all of the epoch's matches, and leaves unknown whether it has any. */
   public void forget(int slot, long epoch) {
     while (hasMatchIn(slot, epoch, epoch)) {
@@ -187,7 +199,11 @@ public final class Facts {
    * if anything else is read of its events.
    */
   public void addUp(int slot, Summary summary, Field field) {
-    slot(slot).replaceEvents(slot(slot).heardFromAll(), new EpochTotal(summary, field));
+    long through = slot(slot).heardFromAll();
+    var total = new EpochTotal(summary, field);
+    slot(slot)
+        .replaceEvents(
+            own -> own.getFirst().epoch() <= through && own.size() > 1 ? total.apply(own) : own);
   }
 
   /** Whether an event's slot has a match in these epochs. */

@@ -285,8 +285,8 @@ final class SlotFacts {
     return summaries.getLast().over(from, to, this);
   }
 
-  /** Puts other events in place of each epoch's own, through an epoch. */
-  void replaceEvents(long through, UnaryOperator<List<Occurrence>> ofAnEpoch) {
+  /** Puts other events in place of each epoch's own. */
+  void replaceEvents(UnaryOperator<List<Occurrence>> ofAnEpoch) {
     List<Occurrence> all = events(0, FOREVER);
     rows = new Rows();
     events = new ArrayList<>();
@@ -296,8 +296,7 @@ final class SlotFacts {
       for (end = first + 1; end < all.size() && all.get(end).epoch() == epoch; ) {
         end++;
       }
-      List<Occurrence> own = all.subList(first, end);
-      (epoch <= through && own.size() > 1 ? ofAnEpoch.apply(own) : own).forEach(this::keep);
+      ofAnEpoch.apply(all.subList(first, end)).forEach(this::keep);
     }
   }
 

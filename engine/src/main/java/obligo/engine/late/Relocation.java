@@ -1,30 +1,37 @@
 package obligo.engine.late;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import obligo.language.Formula;
 import obligo.language.Truth;
+import obligo.language.Value;
 import obligo.logic.Facts;
 import obligo.model.DelayedEvent;
 import obligo.model.Epochs;
 import obligo.model.Event;
+import obligo.model.Field;
 import obligo.model.Verdict;
 import obligo.planner.Lookup;
 import obligo.planner.Need;
+import obligo.planner.Query;
+import obligo.planner.Report;
 import obligo.planner.RulePlan;
 import obligo.verdicts.pending.Doubts;
 import obligo.verdicts.pending.PendingInstances;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves late events to their own epochs in the facts of one doubted instance, so that it can be
  * judged again. Settlers count them where they are saved, but the owner knows both epochs of each.
  *
  * <p>An event moves only if its time is exact and it is known to match or not at both ends. To take
- * it out of a window, the answers must count the matches there. If they only name epochs, and
- * cannot be asked for again, the one in which it is saved becomes unknown. Those that stay are
+ * it out of a window, the answers must count or sum the matches there. If they only name epochs,
+ * and cannot be asked for again, the one in which it is saved becomes unknown. Those that stay are
  * doubted as before. The moved facts must never be folded, since the next answers would be moved
  * again.
  */
@@ -132,7 +139,9 @@ public final class Relocation {
           if (!late.isExact()
               || leaves == Truth.UNKNOWN
               || joins == Truth.UNKNOWN
-              || (leaves == Truth.TRUE && lookup.need() == Need.EVENTS)) {
+              || (leaves == Truth.TRUE
+                  && lookup.need() == Need.EVENTS
+                  && (summedIn(lookup) == null || (joins == Truth.TRUE && !late.mayRepeat())))) {
             return true;
           } else if (leaves == Truth.TRUE && lookup.need().compareTo(Need.COUNTS) < 0) {
             needsCounts = true;
@@ -148,6 +157,14 @@ public final class Relocation {
           }
           return moves.size() <= MOST_MOVES;
         });
+  }
+
+  /** The field whose sum is all that is read of a lookup's matches, if there is one. */
+  private static @Nullable Field summedIn(Lookup lookup) {
+    Report report = lookup.query() instanceof Query.Events events ? events.reported() : null;
+    return report != null && report.summary() == Value.Summary.SUM
+        ? report.projection().fields().getFirst()
+        : null;
   }
 
   /** Nothing can be moved in a residual, so where events come late a few facts are kept whole. */
@@ -179,15 +196,24 @@ public final class Relocation {
     if (moved.isEmpty() || facts.size() > MOST_FACTS) {
       return false;
     }
+    Map<Lookup, Map<Long, List<Event>>> ofSums = new HashMap<>(0);
     // All leave first, or one might take away another that has joined an epoch with few answers.
     for (Move move : moves) {
       if (move.leaves && move.lookup.need() == Need.EPOCHS) {
         facts.forget(move.lookup.slot(), move.late.saved());
+      } else if (move.leaves && move.lookup.need() == Need.EVENTS) {
+        ofSums
+            .computeIfAbsent(move.lookup, _ -> new HashMap<>())
+            .computeIfAbsent(move.late.saved(), _ -> new ArrayList<>())
+            .add(Objects.requireNonNull(move.late.event()));
       } else if (move.leaves) {
         int node = move.lookup.need() == Need.NODES ? move.node : Facts.ANY_NODE;
         facts.unmatch(move.lookup.slot(), node, move.late.saved());
       }
     }
+    ofSums.forEach(
+        (lookup, byEpoch) ->
+            facts.subtract(lookup.slot(), Objects.requireNonNull(summedIn(lookup)), byEpoch));
     // A lost journal has told of an original in its own epoch, or in a later one if it was late.
     Set<List<Object>> counted = new HashSet<>();
     for (Move move : moves) {

@@ -47,6 +47,8 @@ class ReadAgainTest {
           "count[25,100](P at ~) < 2",
           "count[0,100](P at ~) <= x.ref",
           "sum[0,31](ref of P at ~) <= 4",
+          "sum[0,100](ref of P at ~) <= 4",
+          "sum[25,100](ref of P at ~) != 3",
           "max[0,100](ref of P at ~) <= 2",
           "eventually[0,30] count[0,3](P at ~) >= 2",
           "eventually[0,60] count[0,40](P at ~) >= 4",
@@ -100,6 +102,31 @@ class ReadAgainTest {
     var atB = List.of(again(40, BACK_AT, capture(1, 1)), again(41, BACK_AT, capture(1, 1)));
     run(nodes, events(AUTH, 1, 2), atB, true, -1);
     assertThat(nodes.verdicts).containsExactly(Verdict.BROKEN);
+  }
+
+  /** A payment of 3 is saved after the loss, and one of 1 is on time after it. */
+  @ParameterizedTest
+  @CsvSource({"false, 3, BROKEN", "false, 4, UNDECIDED", "true, 4, UNDECIDED", "true, 0, BROKEN"})
+  void aSumHasOneThatNobodyHadHeardOfAndNoneTwice(boolean wasHeard, long limit, Verdict right) {
+    List<DelayedEvent> atB =
+        new ArrayList<>(List.of(again(30, BACK_AT, payment(3)), onTime(BACK_AT + 1, payment(1))));
+    if (wasHeard) {
+      atB.add(onTime(30, payment(3)));
+    }
+    for (String place : List.of("b", "all")) {
+      for (long storedAtAge : List.of(3L, NEVER)) {
+        String rule = rule("r", "sum[0,100](amount of payment at ~) <= " + limit, place);
+        var nodes = cluster("event payment(amount: int >= 0)\n" + rule, storedAtAge);
+        run(nodes, events(AUTH, 1, 2), atB, true, -1);
+        assertThat(nodes.verdicts)
+            .as("at %s, stored at %d", place, storedAtAge)
+            .containsExactly(right);
+      }
+    }
+  }
+
+  private static Event payment(long amount) {
+    return new Event(StoringCluster.LEG + 1, new long[] {amount}, Event.NO_TEXTS);
   }
 
   @Test

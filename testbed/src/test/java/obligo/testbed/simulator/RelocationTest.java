@@ -34,6 +34,7 @@ import obligo.model.Verdict;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An instance is judged with its late events in their own epochs. */
 class RelocationTest {
@@ -68,6 +69,14 @@ class RelocationTest {
           "some[0,8] c: P at ~ then eventually[1,5] leg(id == x.id, ref == c.ref) at ~",
           "some[0,8] c: P at ~ then c.ref > x.ref and eventually[0,4] Q at ~",
           "some[0,8] c: P at ~ then eventually[0,5] leg(id == x.id, after c) at ~");
+
+  private static final List<String> SUMS =
+      List.of(
+          "sum[-8,0](ref of P at ~) <= 3",
+          "sum[2,12](ref of P at ~) >= 4",
+          "sum[-4,6](ref of P at ~) == 3",
+          "sum[-6,0](ref of T at a) > 150",
+          "sum[0,9](ref of P at ~) <= sum[0,9](ref of Q at ~) + 2");
 
   private static final List<String> STEPS_AND_SUMMARIES =
       List.of(
@@ -160,9 +169,11 @@ class RelocationTest {
           max[0,20](%s) <= 3     ; MET
           min[0,20](%s) >= 2     ; MET
           distinct[0,20](%s) < 3 ; MET
-          sum[0,20](%s) <= 4     ; UNDECIDED
+          sum[0,20](%s) <= 4     ; MET
+          sum[0,20](%s) <= 2     ; BROKEN
           min[0,20](%s) >= 3     ; UNDECIDED
-          sum[0,20](%s) == 5     ; UNDECIDED
+          sum[0,20](%s) == 5     ; BROKEN
+          sum[0,20](%s) == 3     ; MET
           """)
   void aLimitThatHoldsWithAnEventTooManyHoldsWithoutIt(String formula, Verdict wanted) {
     var nodes =
@@ -179,6 +190,23 @@ class RelocationTest {
     nodes.end(B, LateMatchesTest.late(Batch.sealed(nodes.epoch, payments), 1, 10));
     nodes.idle(40);
     assertThat(nodes.verdicts).containsExactly(wanted);
+  }
+
+  /** Of 5, 7 and -5, the first two came before the window, and the first has lost its fields. */
+  @ParameterizedTest
+  @ValueSource(longs = {3, NEVER})
+  void amountsThatCancelDoNotHideAnEventThatCannotBeMoved(long storedAtAge) {
+    var nodes =
+        cluster("rule r on x: auth at a expect sum[0,20](ref of capture at b) == 0", storedAtAge);
+    nodes.idle(20);
+    nodes.seal(A, events(AUTH, 1, 2));
+    List<Event> saved = new ArrayList<>(events(CAPTURE, 5, 6));
+    saved.addAll(events(LEG, 0, 20_000));
+    saved.addAll(events(CAPTURE, 7, 8));
+    saved.addAll(events(CAPTURE, -5, -4));
+    nodes.end(B, LateMatchesTest.late(Batch.sealed(nodes.epoch, saved), saved.size() - 1, 10));
+    nodes.idle(40);
+    assertThat(nodes.verdicts).containsExactly(UNDECIDED);
   }
 
   @Test
@@ -265,8 +293,15 @@ class RelocationTest {
   }
 
   @Test
+  void soItIsWithSums() {
+    assertThat(decidedShare(SUMS, List.of("eventually[0,6] sum[0,3](ref of P at ~) >= 3")))
+        .isGreaterThan(0.9);
+  }
+
+  @Test
   void soItIsWhereTheEarlierLateEventsHaveLostTheirFields() {
-    var all = Stream.of(ALWAYS_DECIDED, OTHERS, STEPS_AND_SUMMARIES).flatMap(List::stream).toList();
+    var all =
+        Stream.of(ALWAYS_DECIDED, OTHERS, SUMS, STEPS_AND_SUMMARIES).flatMap(List::stream).toList();
     assertThat(decidedShare(List.of(), all, /* floods= */ true)).isGreaterThan(0.2);
   }
 
@@ -303,7 +338,9 @@ class RelocationTest {
     return (double) decided / all;
   }
 
-  /** So many of other keys come late in that epoch that the node's earlier ones lose their fields. */
+  /**
+   * So many of other keys come late in that epoch that the node's earlier ones lose their fields.
+   */
   private static void flood(List<DelayedEvent> ofANode, int epoch) {
     events(LEG, 1_000, 21_000).forEach(it -> ofANode.add(new DelayedEvent(epoch - 1, epoch, it)));
     ofANode.sort(Comparator.comparingLong(DelayedEvent::earliest));

@@ -30,6 +30,8 @@ class TwinPostsTest {
           auth at a expect count[30,50](P at b) <= 1      ; UNDECIDED
           auth at a expect count[0,30](P at b) <= 1       ; UNDECIDED
           auth at a expect sum[0,100](id of P at b) <= 1  ; UNDECIDED
+          auth at a expect sum[0,100](id of P at b) == 2  ; UNDECIDED
+          auth at a expect sum[0,100](id of P at all) > 1 ; UNDECIDED
           auth at a expect count[0,100](P at b) <= 2      ; MET
           auth at a expect eventually[0,100] P at b       ; MET
           auth at a expect always[0,100] not P at b       ; BROKEN
