@@ -74,6 +74,45 @@ class DroppedRecordsTest {
   }
 
   @Test
+  @KnownBug(value = "absent-connector", fails = "Expecting empty")
+  void norIsItWhereTicksAreWhole() {
+    readAroundAnAbsenceAndAnOutage();
+    assertGapFrom100sTo(0);
+  }
+
+  /**
+   * The brokers hung from 100 s. The producer of ticks kept them all, and another gave up a sale of
+   * 102 s after 50 s. The node is told just the same as in the test above.
+   */
+  @Test
+  void butTheSameSignsMayHideADroppedRecord() {
+    readAroundAnAbsenceAndAnOutage();
+    assertThat(node.gaps()).contains(102_000L);
+  }
+
+  private void readAroundAnAbsenceAndAnOutage() {
+    begin(TOPIC + ", 'ticks': true");
+    readUntil(100_000, 1000);
+    node.runUntil(135_000);
+    failUntil(155_000, Trouble.SILENCE);
+    writeTicks(101_000, 135_000);
+    epochs++;
+    writeTicks(136_000, 155_000);
+    readUntil(400_000, 1000);
+  }
+
+  @Test
+  @KnownBug(value = "restart-waits", fails = "sealed 5 s after")
+  void afterARestartOfAllItSealsAgainWithinFiveSeconds() {
+    begin(TOPIC);
+    readUntil(100_000, 1000);
+    node.restartAll(20_000, 0);
+    writeTicks(101_000, 120_000);
+    readUntil(125_000, 1000);
+    assertThat(node.sealedUntilMs()).as("sealed 5 s after the start").isGreaterThan(120_000);
+  }
+
+  @Test
   @KnownBug(value = "blind-spots", fails = "Expecting empty")
   void aSteadyPartitionThatPausesAndSaysNothingOfTicksLeavesNoGap() {
     begin(TOPIC);

@@ -18,6 +18,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import obligo.formats.Folders;
+import obligo.golden.KnownBug;
 import obligo.language.Rules;
 import obligo.model.Topology;
 import obligo.sources.OffsetsAtBirth;
@@ -106,6 +107,27 @@ class TopicReadingTest {
     write("emptied", beginningMs, 1, at(beginningMs));
     deleteBefore("emptied", 3);
     assertThat(beginsWithALoss("emptied", beginningMs)).isTrue();
+  }
+
+  @Test
+  @KnownBug(value = "unsurveyed-topic", fails = "begins with a loss")
+  void norAreTheyIfTheBrokersDidNotAnswerWhenItWasMade() throws Exception {
+    assertThat(beginsWithALossUnsurveyed("old", bornMs - HOUR_MS))
+        .as("it begins with a loss")
+        .isFalse();
+  }
+
+  /** The brokers say just the same of this topic as of the one above. */
+  @Test
+  void butTheDeletedMessageMayThenHaveBeenTheClusters() throws Exception {
+    assertThat(beginsWithALossUnsurveyed("recent", bornMs + 1)).isTrue();
+  }
+
+  private boolean beginsWithALossUnsurveyed(String topic, long writtenMs) throws Exception {
+    broker.create(topic, 1);
+    write(topic, writtenMs, 1, at(writtenMs));
+    deleteBefore(topic, 1);
+    return beginsWithALoss(topic, bornMs);
   }
 
   private boolean beginsWithALoss(String topic, long beginningMs) throws InterruptedException {

@@ -238,6 +238,24 @@ class LateMatchesTest {
     assertThat(nodes.verdicts).containsExactlyInAnyOrder(UNDECIDED, MET);
   }
 
+  /** It happened in epoch 25, inside its window, and is saved in epoch 60. */
+  @Test
+  @KnownBug(value = "unmoved-step", fails = "[UNDECIDED]")
+  void aLateStepIsMovedToItsOwnEpoch() {
+    StoringCluster nodes =
+        cluster(
+            "once[100,100] (some[0,20] c: capture(id == x.id) at b"
+                + " then eventually[0,20] leg(ref == c.ref) at b)");
+    nodes.idle(20);
+    nodes.seal(B, events(CAPTURE, 1, 2));
+    nodes.idle(39);
+    nodes.end(B, late(Batch.sealed(60, events(LEG, 1, 2)), 1, 35));
+    nodes.idle(50);
+    nodes.seal(A, events(AUTH, 1, 2));
+    nodes.idle(50);
+    assertThat(nodes.verdicts).containsExactly(MET);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -318,25 +336,43 @@ class LateMatchesTest {
     assertThat(nodes.verdicts).containsExactly(UNDECIDED, MET, Verdict.BROKEN);
   }
 
-  /**
-   * One of 41 captures is in the flood, and came before the window. The others are saved later, so
-   * a total would have their date.
-   */
+  /** The capture came before the window, and is saved inside it, some epochs before the flood. */
+  @Test
+  void butAFloodTakesTheFieldsOfEarlierEpochsToo() {
+    StoringCluster nodes = cluster("once[0,40] capture(id == x.id) at b");
+    nodes.idle(22);
+    nodes.end(B, late(Batch.sealed(22, events(CAPTURE, 1, 2)), 1, 12));
+    for (int part = 0; part < 6; part++) {
+      nodes.idle(2);
+      nodes.end(B, late(Batch.sealed(nodes.epoch, events(LEG, 0, 5_000)), 5_000, 15));
+    }
+    nodes.idle(19);
+    nodes.seal(A, events(AUTH, 1, 2));
+    nodes.idle(30);
+    assertThat(nodes.verdicts).containsExactly(UNDECIDED);
+  }
+
+  /** Of 201 captures, one in the flood repeats another. A total would have the date of the last. */
   @ParameterizedTest
   @CsvSource({"b, 3", "all, 3", "b, 10000", "all, 10000"})
   void aTotalHidesNoMatchThatIsInAFlood(String place, long storedAtAge) {
     var nodes =
         RelocationTest.cluster(
-            ("rule r on x: auth at a expect count[-1100,0](capture(id == x.id) at %s) <= 40"
-                    + " or always[20,20] not leg() at c")
+            ("rule r on x: auth at a expect count[-1100,0](capture(id == x.id) at %s) <= 200"
+                    + " or always[100,100] not leg() at c")
                 .formatted(place),
             storedAtAge);
     nodes.idle(20);
-    nodes.end(B, late(Batch.sealed(nodes.epoch, events(CAPTURE, 1, 20_001)), 20_000, 15));
-    IntStream.range(0, 40).forEach(_ -> nodes.seal(B, events(CAPTURE, 1, 2)));
+    IntStream.range(0, 100).forEach(_ -> nodes.seal(B, events(CAPTURE, 1, 2)));
+    nodes.idle(10);
+    nodes.seal(B, events(CAPTURE, 1, 2));
+    List<Event> flood = events(CAPTURE, 1, 20_001);
+    var again = Collections.nCopies(flood.size(), new Batch.Delay(1, 1, /* mayRepeat= */ true));
+    nodes.end(B, with(Batch.sealed(nodes.epoch, flood), flood, new Batch.Marks(again, 0, false)));
+    IntStream.range(0, 99).forEach(_ -> nodes.seal(B, events(CAPTURE, 1, 2)));
     nodes.idle(1110 - (int) nodes.epoch);
     nodes.seal(A, events(AUTH, 1, 2));
-    nodes.idle(19);
+    nodes.idle(99);
     nodes.seal(StoringCluster.C, events(LEG, 1, 2));
     nodes.idle(50);
     assertThat(nodes.verdicts).containsExactly(UNDECIDED);

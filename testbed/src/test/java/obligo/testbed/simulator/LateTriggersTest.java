@@ -183,6 +183,23 @@ class LateTriggersTest {
     assertThat(nodes.verdicts).containsExactly(BROKEN);
   }
 
+  /**
+   * By arrival it happened in one of the epochs 20 to 30, and each has the capture in its window.
+   */
+  @Test
+  @KnownBug(value = "late-trigger-undecided", fails = "[UNDECIDED]")
+  void aRangeOfTimesThatAllGiveOneVerdictGivesThat() {
+    StoringCluster nodes = LateMatchesTest.cluster("eventually[0,100] capture(id == x.id) at b");
+    nodes.idle(30);
+    var marks = new Batch.Marks(List.of(new Batch.Delay(0, 10)), 0, false);
+    List<Event> sale = events(AUTH, 1, 2);
+    nodes.end(A, LateMatchesTest.with(Batch.sealed(30, sale), sale, marks));
+    nodes.idle(10);
+    nodes.seal(B, events(CAPTURE, 1, 2));
+    nodes.idle(20);
+    assertThat(nodes.verdicts).containsExactly(MET);
+  }
+
   @Test
   void aRuleThatWasRemovedMeanwhileJudgesIt() {
     var nodes = new StoringCluster("rule r on x: auth at a expect x.id <= 100");

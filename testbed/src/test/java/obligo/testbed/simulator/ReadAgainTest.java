@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.DelayedEvent;
 import obligo.model.Event;
@@ -135,6 +136,15 @@ class ReadAgainTest {
     var atB = List.of(new DelayedEvent(10, 30, capture(1, 1)), again(10, BACK_AT, capture(1, 1)));
     run(nodes, events(AUTH, 1, 2), atB, true, -1);
     assertThat(nodes.verdicts).containsExactly(UNDECIDED);
+  }
+
+  @Test
+  @KnownBug(value = "possible-repeat", fails = "[UNDECIDED]")
+  void aRuleOfAHubCountsThoseThatNobodyHadHeardOf() {
+    var nodes = cluster("rule r on start expect count[0,100](capture at b) <= 1", NEVER);
+    var atB = List.of(again(40, BACK_AT, capture(1, 1)), again(41, BACK_AT, capture(2, 1)));
+    run(nodes, List.of(), atB, true, -1);
+    assertThat(nodes.verdicts).containsExactly(Verdict.BROKEN);
   }
 
   @Test

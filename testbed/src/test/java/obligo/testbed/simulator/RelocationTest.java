@@ -320,7 +320,7 @@ class RelocationTest {
       List<List<DelayedEvent>> saved = eventsByNode(random);
       Map<String, String> truth = verdicts(cluster(rules, NEVER), onTime(saved), 0);
       if (floods) {
-        flood(saved.get(B), random.nextInt(12, 30));
+        flood(saved.get(B), random.nextInt(15, 45));
       }
       boolean stores = seed % 2 == 1;
       Map<String, String> got =
@@ -342,7 +342,10 @@ class RelocationTest {
    * So many of other keys come late in that epoch that the node's earlier ones lose their fields.
    */
   private static void flood(List<DelayedEvent> ofANode, int epoch) {
-    events(LEG, 1_000, 21_000).forEach(it -> ofANode.add(new DelayedEvent(epoch - 1, epoch, it)));
+    // A monitor keeps the fields of what it has read, unless its own list overflows.
+    for (int saved : List.of(epoch, epoch + 1)) {
+      events(LEG, 1_000, 11_000).forEach(it -> ofANode.add(new DelayedEvent(saved - 1, saved, it)));
+    }
     ofANode.sort(Comparator.comparingLong(DelayedEvent::earliest));
   }
 
