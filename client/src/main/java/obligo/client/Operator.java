@@ -36,6 +36,14 @@ public final class Operator {
     return text(Call.repeatable(path, endpoints.request(), silence));
   }
 
+  /**
+   * The same for a path that every process serves. After that silence it turns to any that shows a
+   * sign of life, however many silent ones lie between.
+   */
+  public String getFromAnyAlive(String path, Duration silence) {
+    return text(Call.repeatable(path, endpoints.request(), silence).probing("/v1/schema"));
+  }
+
   /** Posts JSON. It is sent again only if it is known not to have been taken. */
   public String post(String path, String json) {
     var request =

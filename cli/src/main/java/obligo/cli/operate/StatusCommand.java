@@ -39,7 +39,8 @@ public final class StatusCommand implements Subcommand {
   public Integer call() throws IOException {
     Endpoints endpoints = cluster.endpoints();
     String text =
-        new Operator(endpoints).get("/v1/status", SILENCE.plusMillis(endpoints.urls().size()));
+        new Operator(endpoints)
+            .getFromAnyAlive("/v1/status", SILENCE.plusMillis(endpoints.urls().size()));
     System.out.print(
         json
             ? text.strip() + "\n"
