@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes one event from its fields' values, and checks each against the declaration. */
 public final class EventBuilder {
   private static final int UUID_CHARS = 36;
+  private static final int MOST_SHOWN_CHARS = 40;
 
   /** Up to here a double holds every whole number. */
   private static final long EXACT_DOUBLES = 1L << 53;
@@ -146,7 +147,7 @@ public final class EventBuilder {
   private long number(Field field, @Nullable Object value) {
     long word = field.declared().decimal() ? decimal(field, value) : integer(field, value);
     if (word < 0 && field.declared().nonNegative()) {
-      throw bad(field, "must not be negative");
+      throw bad(field, "must not be negative" + butIs(value));
     }
     return word;
   }
@@ -166,11 +167,19 @@ public final class EventBuilder {
   }
 
   private BadInput notWhole(Field field, @Nullable Object value) {
-    return bad(field, "must be a whole number of 64 bits" + butIfText(value));
+    return bad(field, "must be a whole number of 64 bits" + butIs(value));
   }
 
-  private static String butIfText(@Nullable Object value) {
-    return value instanceof String text ? ", but is the text " + Json.quote(text) : "";
+  /** Gives a writer's owner a value to look for. */
+  private static String butIs(@Nullable Object value) {
+    if (value instanceof String text) {
+      return ", but is the text " + Json.quote(text);
+    } else if (value instanceof Digits digits) {
+      return ", but is " + Excerpts.of(digits.text(), MOST_SHOWN_CHARS);
+    }
+    return value instanceof Number || value instanceof Boolean
+        ? ", but is " + Excerpts.of(value.toString(), MOST_SHOWN_CHARS)
+        : "";
   }
 
   private long decimal(Field field, @Nullable Object value) {
@@ -180,7 +189,7 @@ public final class EventBuilder {
                 bad(
                     field,
                     "must be a number with at most %d digits after the point, and 64 bits without it%s"
-                        .formatted(field.declared().scale(), butIfText(value))));
+                        .formatted(field.declared().scale(), butIs(value))));
   }
 
   private static OptionalLong word(Field field, @Nullable Object value) {
@@ -203,14 +212,14 @@ public final class EventBuilder {
     if (value instanceof Boolean bool) {
       return bool;
     }
-    throw bad(field, "must be true or false");
+    throw bad(field, "must be true or false" + butIs(value));
   }
 
   private String text(Field field, @Nullable Object value) {
     if (value instanceof String text) {
       return text;
     }
-    throw bad(field, "must be a string");
+    throw bad(field, "must be a string" + butIs(value));
   }
 
   private int node(Field field, @Nullable Object value) {

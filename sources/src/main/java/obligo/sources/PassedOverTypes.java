@@ -16,7 +16,9 @@ import obligo.formats.Excerpts;
 public final class PassedOverTypes {
   private static final int MOST = 64;
   private static final int MOST_NAMES = 20;
-  private static final int MOST_CHARS_OF_A_NAME = 80;
+
+  /** With the dots after a cut, this is as much as a quotation shows. */
+  private static final int MOST_CHARS_OF_A_NAME = 77;
 
   /** Stands for all that had no room. */
   private static final int OTHERS = 1;

@@ -82,9 +82,9 @@ class BadRecordsTest {
   void aLongNameIsCutBetweenItsCharactersAndSaysSo() {
     String emoji = Character.toString(0x1F600);
     var node = new TestNode("'time': '/ts', 'unit': 'ms', 'lateness': '1s', 'writers': ['w']");
-    node.post("w", "{'type': 'a" + emoji.repeat(100) + "'}");
+    node.post("w", "{'type': 'ab" + emoji.repeat(100) + "'}");
 
-    assertThat(node.status().passedOverTypes()).containsExactly("a" + emoji.repeat(39) + "...");
+    assertThat(node.status().passedOverTypes()).containsExactly("ab" + emoji.repeat(37) + "...");
   }
 
   @Test

@@ -79,6 +79,8 @@ class MappingTest {
       textBlock =
           """
           {'a': [{'n': 1}, {'m': 2}]}     | for /a/1, there is no value at ./n for the field "n" of sale
+          {'a': [{'n': 12.5}]}            | for /a/0, field "n" of sale must be a whole number of 64 bits, but is 12.5
+          {'a': [{'n': true}]}            | for /a/0, field "n" of sale must be a whole number of 64 bits, but is true
           {'a': [{'n': '1 000'}]}         | for /a/0, field "n" of sale must be a whole number of 64 bits, but is the text "1 000"
           {'a': [{'n': {'value': 1}}]}    | must be a whole number
           {'a': ['{}']}                   | /n leads through a value that is no object
