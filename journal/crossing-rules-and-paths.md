@@ -27,6 +27,8 @@ They reached all but one of the 134 pairs. That was steps at a node with totals,
 
 A second campaign, after that change, ended early on a change of rules that the generator had made illegal, which is mended. Until then four seeds had failed, each by a verdict at 503 to 540 ms. Those are not traced. They may be [P56](bugs/p56-late-verdicts-of-the-new-core.md), or [a leap during a change](bugs/p8-a-leap-during-a-change.md), as seed 1285 seems to be.
 
+A later sweep of 10,000 missed a match and an endless window at a node with totals. Neither is impossible: the total is a second part, which needs a hot key at that very node, and such a key soon decides the first part. A fifth of those two kinds of run now have such a total and trace. In the same 10,000 seeds, 17 and 7 of those runs reach the pairs, and all 90 keep every promise. No other seed has changed.
+
 ## What it catches
 
 `tools/remove-guards` put 19 small mistakes into the engine, one at a time. `CrossedTest` runs the seed that showed each of the first 16.

@@ -64,3 +64,17 @@ The named tests in the last rows were not tried again without their guards.
 A first case for `hub-trim-after-log` passed without the guard. With one partition a slow log holds back the nodes' watermarks too, which hides the hub's.
 
 The list was made by reading the engine once, and is not every guard. It has none of the codecs' checks.
+
+## Each guard against the tests that CI runs
+
+Many changes later, a model took each of the 47 guards of the engine out again, and ran the pinned seeds, the first 199 crossed seeds and the named tests. Five had gone stale:
+
+| guard | what was wrong | now |
+| --- | --- | --- |
+| `keep-parked` | Its text had come to stand five times in its file, and the first was no guard | A longer text, which `harsh` 2001 catches. The tool refuses a text that stands twice |
+| `hub-residuals` | Without that line every hub failed at once, which showed nothing | Only the residuals are left out, and `siege` 1114 is wrong |
+| `states-first` | Its seed no longer reached it | `groups` 2008 |
+| `follow-versions` | The test's instance now takes the live path, and 200 s of seeds found nothing | The test also has a rule with steps |
+| `keep-for-local-store` | Its test passed without it, and 200 s of seeds found nothing | `anOwnerWithOneDiskKeepsItsPeersFromTrimmingWhatItHasStored` |
+
+All 47 are now caught, `no-match-twice` too, by `harsh` 2003. `fence-records` still compiles, but its run of the fault check was not repeated.

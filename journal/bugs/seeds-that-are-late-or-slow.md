@@ -41,3 +41,7 @@ It takes a stored instance that reads a state at a large group, a restart of a m
 An instance that is met has no verdict before the nodes close. **No verdict is wrong, and none really waits for the close.** The run has pieces of eight rows, a fifth of its packets lost and 600 ms of jitter. Verdicts come steadily, 5 to 13 in each 20 s from 160 s on, and the last at 434 s. `Patience` gives such a run more than 300 s while verdicts keep coming, but `IdleCheck` took only the 300 s. With a longer limit the close is still held back, and every check passes. It looks like the slow search of 76117590, which stays open.
 
 **Tried, and left out.** The seed passes if `IdleCheck` waits by the same `Patience` as the rest of the run. But that only lengthens a limit, and the slowness is real. So the seed stays marked.
+
+## One of 10,000 seeds from 91400000
+
+Seed 91403202 fails as 89009913 does, at `b7d53136`, and a model traced it to the same cause. It has 16 nodes, a hot key under sums at a group, pieces of eight rows and 600 ms of jitter. Of its 302 verdicts, 180 come in the first 20 s, and then about six in each 20 s, until the last before 340 s. With the close held back that long, every check passes. With the usual pieces, or in calm weather, all come within 40 s.

@@ -26,6 +26,11 @@ public record CrossedCase(RandomCase workload, Optional<Focus> focus) {
       return Stream.of(RuleForm.values())
           .flatMap(form -> Stream.of(new Focus(form, false), new Focus(form, true)));
     }
+
+    /** Only a second part can have totals, and a key that is hot enough soon decides the first. */
+    private boolean seldomMeetsTotals() {
+      return !isAtAGroup && (form == RuleForm.MATCH || form == RuleForm.ENDLESS);
+    }
   }
 
   /** With {@code isLengthy}, the trace lasts long enough for a change of rules to take effect. */
@@ -45,6 +50,11 @@ public record CrossedCase(RandomCase workload, Optional<Focus> focus) {
         focus.isPresent()
             ? focused(ofRules, focus.get())
             : mixed(ofRules, RandomCase.writer(declarations, ofRules, values, declared));
+    boolean isDense = focus.filter(Focus::seldomMeetsTotals).isPresent() && ofRules.chance(0.2);
+    if (isDense) {
+      RuleForm form = focus.orElseThrow().form();
+      rules = several(ofRules, () -> FormRules.besideALongTotal(ofRules, form));
+    }
     int epochs = ofTrace.between(isLengthy ? 100 : 20, 130);
     var trace = new RandomTrace(ofTrace, values, declared, Extremes.NONE, epochs);
     return new CrossedCase(
@@ -52,7 +62,9 @@ public record CrossedCase(RandomCase workload, Optional<Focus> focus) {
             topology,
             declarations,
             rules,
-            batches(ofTrace, trace, topology.nodes().size(), epochs)),
+            isDense
+                ? trace.batchesOfStories(1, epochs, 1)
+                : batches(ofTrace, trace, topology.nodes().size(), epochs)),
         focus);
   }
 

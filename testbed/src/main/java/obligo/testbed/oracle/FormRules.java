@@ -11,6 +11,13 @@ final class FormRules {
   private final String place;
   private final int widest;
 
+  private FormRules(Dice dice, RuleForm form, String place, int widest) {
+    this.dice = dice;
+    this.form = form;
+    this.place = place;
+    this.widest = widest;
+  }
+
   FormRules(Dice dice, RuleForm form, boolean isAtAGroup) {
     this.dice = dice;
     this.form = form;
@@ -19,6 +26,13 @@ final class FormRules {
         isAtAGroup
             ? dice.oneOf("all", "all", "back", "front")
             : form == RuleForm.GLOBAL ? "n1" : dice.oneOf("t.peer", "t.peer", "n1", "here");
+  }
+
+  /** A rule of this form that also has a long total, both at the busy node of a trace. */
+  static String besideALongTotal(Dice dice, RuleForm form) {
+    var rules = new FormRules(dice, form, "n1", 60);
+    return "on t: open at all expect (%s) %s (%s)"
+        .formatted(rules.formula(form), dice.oneOf("and", "or"), rules.longTotal());
   }
 
   /** The part of a rule from "on" to its end. */

@@ -56,6 +56,7 @@ class GuardsTest {
   @ParameterizedTest
   @CsvSource({
     "GROUPS, 2005",
+    "GROUPS, 2008",
     "HARSH, 1001",
     "HARSH, 1002",
     "HARSH, 1005",
@@ -70,6 +71,7 @@ class GuardsTest {
     "LOSSES, 1005",
     "RENDEZVOUS, 1003",
     "RENDEZVOUS, 2001",
+    "SIEGE, 1114",
     "SIEGE, 2057"
   })
   void aSeedThatNeedsAGuardKeepsEveryPromise(Mode mode, long seed) {
@@ -138,8 +140,30 @@ class GuardsTest {
   }
 
   @Test
-  void aRemovedRuleWithNoDeadlineEndsItsInstancesAndFreesTheJournals() {
-    VirtualCluster cluster = start("on p: pay at a expect eventually freeze at b");
+  void anOwnerWithOneDiskKeepsItsPeersFromTrimmingWhatItHasStored() {
+    durableAgeEpochs = 1;
+    hasLocalJournals = true;
+    VirtualCluster cluster = start("on p: pay at a expect count[0,500](freeze at b) >= 2");
+    Runnable putBack = cluster.copyDisk(A);
+    seal(cluster, A, PAY);
+    seal(cluster, B, FREEZE);
+    idle(cluster, 300);
+
+    putBack.run();
+    restartAll(cluster);
+    cluster.save(A, Batch.sealed(0, List.of(new Event(PAY, new long[] {7}, Event.NO_TEXTS))));
+    cluster.save(A, new Batch(1, 0, List.of(), Batch.End.SEAL, 301, false, false));
+    seal(cluster, B, FREEZE);
+    idle(cluster, 60);
+
+    assertThat(verdicts).containsExactly(Verdict.MET);
+  }
+
+  /** A rule with steps never takes the live path. */
+  @ParameterizedTest
+  @CsvSource({"eventually freeze at b", "some f: freeze at b then thaw(k == f.k) at b"})
+  void aRemovedRuleWithNoDeadlineEndsItsInstancesAndFreesTheJournals(String formula) {
+    VirtualCluster cluster = start("on p: pay at a expect " + formula);
     seal(cluster, A, PAY);
     idle(cluster, 10);
 
