@@ -42,7 +42,16 @@ To check only those that state `knows` would leave the bug for every older ledge
 **Cost.** A ledger that names nothing now leaves such a state unknown, where it may have been rightly off. The changelog has the upgrade step. No format changes. Restatements of sources, and all that were saved before level 14, have no such number and are read as before.
 One that a build of level 14 saved before this fix is read by the new rule, so a key may be unknown where it was off. No release was such a build.
 
+## A backlog from before the ledger was prepared
+
+**How it showed.** A ledger knows both events, but is not yet prepared for the state, and restates. All ledgers have a backlog, so that restatement is saved after the state is added, in an epoch that none had begun. A model's test got a false `broken`.
+
+**Fix.** Where epochs are times of day, the epoch says when a restatement was written. So restatements count only from the clock's epoch at the `apply`, as they did with sources. `NewStatesTest.norDoesOneThatALedgerStillHadToSendIfEpochsAreTimesOfDay` shows it.
+
+**Cost.** While ledgers send history into such a cluster, no restatement of that history covers a state that is added meanwhile. Its events still count.
+
 ## What is left
 
-A ledger may know both events and not yet be prepared for the state. What it writes then has the same bytes as a true restatement with no key on, so no test can demand another verdict. Ledgers must have saved it before the state is added.
+If epochs count from 0, or a ledger's are ahead of the clock, **no node can mend it**. Let one ledger write a restatement before it is prepared, and another write one after, with no key on. Both reach the node after the `apply`, with the same bytes and epoch, and the manual promises that the second covers the state. Only the writer could say more, and to demand that leaves the added states of every existing ledger unknown for good, as in the table above.
+`NewStatesTest.norIfTheyCountFromZero` is the first run, marked **unprepared-backlog**, and the last step of `aRestatementThatWasSavedAheadOfTheVersionDoesNotCount` is the second.
 A batch that holds a new event is taken to have been written as a whole after its declaration.

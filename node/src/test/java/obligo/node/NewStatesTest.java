@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import obligo.formats.Json;
+import obligo.golden.KnownBug;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Timetable;
 import org.junit.jupiter.api.Test;
@@ -178,6 +179,40 @@ class NewStatesTest {
 
       assertThat(newestVersion(cluster).get("restatements_from").integer())
           .isEqualTo(ahead.toEpochMilli() / 100 + 1);
+    }
+  }
+
+  /** Every ledger has a minute's backlog, which it wrote before it was prepared for the state. */
+  @Test
+  void norDoesOneThatALedgerStillHadToSendIfEpochsAreTimesOfDay(@TempDir Path folder)
+      throws IOException {
+    long first = System.currentTimeMillis() / 100 - 600;
+    Settings settings = Settings.DEFAULT.withTimetable(new Timetable(first, 0, false));
+    assertThat(verdictsAfterABacklog(folder, settings, first)).containsExactly("a undecided");
+  }
+
+  /** The node gets the same from a prepared ledger, for which {@code broken} is right. */
+  @Test
+  @KnownBug(value = "unprepared-backlog", fails = "the unprepared ledger's verdict")
+  void norIfTheyCountFromZero(@TempDir Path folder) throws IOException {
+    assertThat(verdictsAfterABacklog(folder, Settings.DEFAULT, 0))
+        .as("the unprepared ledger's verdict")
+        .containsExactly("a undecided");
+  }
+
+  private static List<String> verdictsAfterABacklog(Path folder, Settings settings, long first)
+      throws IOException {
+    try (var cluster = new LocalServers(folder, settings, EVENTS).startAll()) {
+      long start = apply(cluster);
+      for (String node : List.of("a", "b", "c")) {
+        save(cluster, "{'node':'%s','epoch':%d,'through':%d}".formatted(node, first, first + 9));
+      }
+      save(cluster, "{'node':'a','epoch':%d,'restate':true}".formatted(first + 10));
+      save(cluster, "{'node':'a','epoch':%d,'through':%d}".formatted(first + 11, start + 11));
+      save(cluster, "{'node':'a','epoch':%d,'events':[{'type':'ask'}]}".formatted(start + 12));
+
+      Await.until("it is judged", () -> !verdicts(cluster).isEmpty());
+      return verdicts(cluster);
     }
   }
 

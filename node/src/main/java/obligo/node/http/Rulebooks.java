@@ -379,13 +379,19 @@ final class Rulebooks {
             && change.next().states().stream()
                 .allMatch(it -> Math.max(it.from().id(), it.to().id()) < types);
     long earliestVersion = controlState().earliestNotice();
-    // Records up to the present may be on their way to a source, as in its topic.
-    long afterTheClock =
-        host.cluster().sources().isEmpty()
-            ? 0
-            : host.cluster().times().epochAt(host.clock().nowMs()) + 1;
-    long present = host.cluster().offset().internal(Math.max(unbegun, afterTheClock));
+    long present = host.cluster().offset().internal(Math.max(unbegun, firstEpochByTheClock()));
     return mayBeginEarly || present > earliestVersion ? present : Epochs.FOREVER;
+  }
+
+  /**
+   * Records up to the present may be on their way to a source, as in its topic. And a ledger whose
+   * epochs are times of day may have any that is over in its backlog.
+   */
+  private long firstEpochByTheClock() {
+    long nowMs = host.clock().nowMs();
+    return host.cluster().sources().isEmpty()
+        ? host.cluster().vocabulary().timetable().map(it -> it.epochAt(nowMs)).orElse(0L)
+        : host.cluster().times().epochAt(nowMs) + 1;
   }
 
   /** A node that does not answer may have saved a restatement in any epoch, so it must be heard. */
