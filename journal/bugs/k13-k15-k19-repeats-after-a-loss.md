@@ -47,9 +47,20 @@ The owner gets the same mark and cut in both, so it must repeat a true verdict o
 After a restore, the topic has the verdict of an event that is lost, and the log has one of an event with the same declared fields and epoch. The sink leaves that one out. **It is open.** [The sink sees the same](sink-repeat-an-event-whose-index-moved.md#what-no-sink-can-tell) when one event has merely moved to another index, which is far commoner. To write it with `obligo.may-repeat` would repeat the alarm of every moved event. The marked test is `InstancesTest.anEqualEventWhoseTwinWasLostGetsItsOwnVerdict` (`lost-twin`).
 
 **With no `id`, no design can mend it.** After the restore a writer posts a record that equals one whose verdict the topic has. It is the same event, sent again, or its twin. Every process gets the same bytes in both runs, and the topic must get a verdict in only one.
-With an `id` that is no declared field, the two do differ at the source. Its digest would have to travel with each trigger through the journal, the pending set, the store and the log. That is not built, and to declare the id as a field does the same.
+With an `id` that is no declared field, the two do differ at the source. Its digest would have to travel with each trigger through the journal, the pending set, the store and the log. To declare the id as a field does the same.
 `CoverageTest.afterARestoreAPostThatIsSentAgainIsSavedLikeAnEqualEventWithAnotherId` shows that the difference ends at the source: both runs save the same event with the same marks. So no change of the sink alone can mend even that case.
 
 **An attempt in the sink, which failed.** Only an HTTP source loses events in a restore, since a topic is read again. So [the patch](k19-write-what-may-be-a-twin.patch) pairs an HTTP source's verdicts only at the same index, and writes the others with `obligo.may-repeat`. The marked test then passed, and six other cases of `InstancesTest` failed. In five, an event that had only moved got a second verdict, and in one of those it was `undecided` after `met`. A twin that gets the lost event's index would still be left out. It was not taken.
+
+**Nothing cheaper has the id.** The restore has taken the lost event from the source, so its id must have reached Kafka before, with its verdict. The sink cannot ask the node for it then: that keeps only a set of digests, with no index of an event, and for about a minute, where a verdict may take a month. For `check` to name the case would be a warning, and to refuse it would refuse the manual's own examples.
+
+**An attempt to carry it, which costs too much.** [The patch](k19-the-id-as-a-field-of-every-event.patch) gives every event the optional field `record_id`, in which a source puts 32 bits of the id's digest. So it travels with no new codec. On real processes, two equal sales with different ids then had different triggers, and `InstancesTest` shows that a sink keeps such verdicts apart. No sink or restore was run with it. One run of each build took 60,002 sales of three numbers, all unpaid:
+
+| bytes in one replica's folder | today | with the patch |
+| --- | --- | --- |
+| of the journal, for each event | 32.5 | 44.4 |
+| of the log, for each verdict | 15.5 | 25.8 |
+
+Each source with an `id` would pay that, three times over, though it has no sink. And the patched build could not open a cluster of today's, whose logged triggers it read by another schema. To give the field only to clusters with a sink, from some version of their rules on, is just what their operator can do by declaring the id. The bytes would be the same, and every consumer would see a field that nobody declared. The gain is a second verdict that equals one in the topic, but for its index. It was not taken.
 
 The other half of K19 is what `--without-later-rules` asks for. The backup's rules give `broken`, and a sink with `only` has written no verdict of that instance before.
