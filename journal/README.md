@@ -199,6 +199,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Giving the simulator a processor and a link](finite-capacity.md)
 - [A simulator as harsh as life](a-harsher-simulator.md)
 - [Crossing rules and paths in the simulator](crossing-rules-and-paths.md)
+- [Leads on wrong answers](leads-on-wrong-answers.md)
 - [Checks after 0.3.0](checks-after-0-3-0.md)
 - [Faults and overload at full size](faults-at-full-size.md)
 - [Where the time goes](where-the-time-goes.md)

@@ -12,7 +12,7 @@
 | A file in a default place | A program that only watches would vouch for what it missed, and so would one that moves to another machine and back |
 | A file that the program names | Kept |
 
-**The file** says "running" with a random id, or where the last run stopped, or "new". A start overwrites it and syncs before it takes a record. A stop counts only if the node stands exactly there, so a restore on either side is a gap. A run notes its stop only over its own id, so it cannot vouch for another that began beside it. A record that is refused after the stop withdraws the note. Anything unreadable is a crash.
+**The file** says "running" with a random id, or where the last run stopped, or "new". A start overwrites it and syncs before it takes a record. A stop counts only if the node stands exactly there, so a restore on either side is a gap. A run notes its stop only over its own id, so it cannot vouch for another that began beside it. A record that is refused after the stop withdraws the note, and [tells a run that has read it already](bugs/an-old-process-lost-a-record-after-the-next-start.md). Anything unreadable is a crash.
 
 **Without a file the start still waits.** Otherwise a writer's first run could crash unseen, and the second would pass for the first. With `--no-past` or `"states": "off"`, that gives false verdicts.
 

@@ -81,6 +81,16 @@ class _Answer(NamedTuple):
     time: Optional[datetime.datetime]
     answered: float
 
+    @staticmethod
+    def read(answer: Any, asked: float) -> "_Answer":
+        ms = answer.headers["Obligo-Time"]
+        its_time = _UNIX_EPOCH + datetime.timedelta(milliseconds=int(ms)) if ms else None
+        return _Answer(json.load(answer), asked, its_time, time.monotonic())
+
+    def time_now(self) -> Optional[datetime.datetime]:
+        """The latest that the node's clock can show by now, unless it has been set since."""
+        return self.time and self.time + datetime.timedelta(seconds=time.monotonic() - self.asked)
+
 
 class Client:
     """Tries each of some processes in turn, for up to `patience` seconds. Threads may share it."""
@@ -120,13 +130,11 @@ class Client:
             turn, asked = self._turn, time.monotonic()
             try:
                 with self._open(turn, path, query, body, _POST_TIMEOUT_S, **headers) as answer:
-                    ms = answer.headers["Obligo-Time"]
-                    its_time = _UNIX_EPOCH + datetime.timedelta(milliseconds=int(ms)) if ms else None
-                    return _Answer(json.load(answer), asked, its_time, time.monotonic())
+                    return _Answer.read(answer, asked)
             except (OSError, http.client.HTTPException) as failure:
                 self._move_on(turn, failure, deadline)
 
-    def _insist(self, path: str, query: dict, body: bytes) -> dict:
+    def _insist(self, path: str, query: dict, body: bytes) -> _Answer:
         """Tries until it has an answer. It may wait for longer than a source's retry, so it is only for exact writers."""
         timeout: float = _POST_TIMEOUT_S
         warned = time.monotonic()
@@ -136,7 +144,7 @@ class Client:
                 turn, began = self._turn, time.monotonic()
                 try:
                     with self._open(turn, path, query, body, timeout) as answer:
-                        return json.load(answer)
+                        return _Answer.read(answer, began)
                 except (OSError, http.client.HTTPException) as failure:
                     has_timed_out |= time.monotonic() - began >= timeout
                     if began - warned > self._patience:
@@ -239,8 +247,8 @@ class Writer:
         self._client, self._node, self._name = client, node, name
         self._lock = threading.Lock()
         deadline = time.monotonic() + (client._patience if patience is None else patience)
-        self._first_answer = client._ask(_path(node, "writers", name), {}, None, deadline)
-        self._stand_at(self._first_answer.members)
+        self._answer = client._ask(_path(node, "writers", name), {}, None, deadline)
+        self._stand_at(self._answer.members)
 
     def _stand_at(self, position: dict) -> None:
         self._next: int = position["next"]
@@ -260,10 +268,10 @@ class Writer:
             query = {"writer": self._name, "seq": self._next, "until": until, "bad": bad}
             query.update({flag: "true" for flag, is_set in (("gap", gap), ("last", last)) if is_set})
             # To give up would leave it unknown whether this number is taken.
-            counts = self._client._insist(_path(self._node, "events"), query, body)
+            self._answer = self._client._insist(_path(self._node, "events"), query, body)
             self._next += 1
             self.until = max(until, self.until or until)
-            return counts
+            return self._answer.members
 
 
 class _Write(NamedTuple):
@@ -276,14 +284,18 @@ class _Write(NamedTuple):
 class _RunFile:
     """Says that a writer runs or has crashed, or up to which `until` it stopped in good order, or that it is "new".
 
-    The node cannot keep this, since a run may begin and crash without ever reaching it.
+    The node cannot keep this, since a run may begin and crash without ever reaching it. A process that has had to
+    refuse a record also leaves a mark beside the file, for a run that may have read the file already.
     """
 
     def __init__(self, path: "str | os.PathLike"):
         self._path = pathlib.Path(path)
+        self._mark = self._path.with_name(self._path.name + ".lost")
         self._running = f"running {uuid.uuid4()}"
         self.found = self._read()
         self._write(self._running)
+        if self.take_loss():
+            self.found = self._running
 
     def stopped_at(self) -> Optional[datetime.datetime]:
         try:
@@ -299,6 +311,13 @@ class _RunFile:
     def note_loss(self) -> None:
         if not (self._read() or "").startswith("running"):
             self._write("running, or it has lost a record since it stopped")
+        self._mark.touch()
+
+    def take_loss(self) -> bool:
+        """Whether any process has noted a loss since the last call."""
+        if is_marked := self._mark.exists():
+            self._mark.unlink(missing_ok=True)
+        return is_marked
 
     def _read(self) -> Optional[str]:
         try:
@@ -342,7 +361,7 @@ class WallClockWriter:
         self._waiting: collections.deque = collections.deque()
         self._waiting_bytes = 0
         self._latest = self._run_file and self._run_file.stopped_at() or _UNIX_EPOCH
-        self._ticked = -math.inf
+        self._reading, self._ticked = _UNIX_EPOCH, -math.inf
         self._is_open = True
         self._is_ending = False
         self._has_stopped_well = False
@@ -353,6 +372,10 @@ class WallClockWriter:
         self._fork_has_lost = mmap.mmap(-1, 1)
         # Records up to this time may be lost.
         self._lost_until: Optional[datetime.datetime] = None
+        # What it has promised beyond this time is to be taken back.
+        self._lost_from: Optional[datetime.datetime] = None
+        # Until this time, which may lie ahead, all is a gap from the present on.
+        self._given_up_until = _UNIX_EPOCH
         self._began, self._began_ticked = _UNIX_EPOCH, -math.inf
         self._is_placed = False
         if self._run_file:
@@ -374,10 +397,11 @@ class WallClockWriter:
             self._writer, self._is_placed = writer, True
             if self._began == _UNIX_EPOCH:
                 self._began, self._began_ticked = self._tick(), self._ticked
-            answer = writer._first_answer
+            answer = writer._answer
             lead, lag = self._errors_at_the_start(answer)
             self._began = max(self._began, (writer.until or _UNIX_EPOCH) + _MICROSECOND)
             self._latest = max(self._latest, self._began)
+            self._tick()
             # Nobody knows what a run that did not stop in good order had yet to send.
             if last_run not in ((writer.until.isoformat(),) if writer.until else (None, "new")):
                 self._lose(self._began - _MICROSECOND)
@@ -455,7 +479,7 @@ class WallClockWriter:
         with self._changed:
             if self._is_open:
                 self._has_stopped_well = is_in_good_order
-                self._add(b"", self._tick(), last)
+                self._add(b"", self._idle_tick(), last)
                 self._is_ending = last
             self._is_open = False
             self._changed.notify_all()
@@ -475,11 +499,28 @@ class WallClockWriter:
         """The present time, which never goes back. What the clock leaps over is a gap, since it may yet come."""
         # In this order, a pause between the readings does not look like a leap.
         ticked, now = time.monotonic(), _now()
-        if (now - self._latest).total_seconds() > time.monotonic() - self._ticked + _SLIGHT_STEP_S:
+        if (now - max(self._reading, self._latest)).total_seconds() > time.monotonic() - self._ticked + _SLIGHT_STEP_S:
             self._lose(now)
-        self._ticked = ticked
+            self._given_up_until = now
+        elif self._latest - max(now, self._given_up_until) > _SLIGHT_LEAD and self._nodes_time_before(self._latest):
+            # A clock that was fast has used up time that is yet to come, so what happens now gets too late a time.
+            self._lose(self._latest)
+            self._lost_from, self._given_up_until = self._lost_from or now, self._latest
+        self._reading, self._ticked = now, ticked
         self._latest = max(now, self._latest + _MICROSECOND)
         return self._latest
+
+    def _idle_tick(self) -> datetime.datetime:
+        """With no record to date, a fast clock promises nothing beyond the node's, which is all that the node seals."""
+        earliest, at = self._latest + _MICROSECOND, self._tick()
+        if at != self._lost_until and (nodes_time := self._nodes_time_before(at)):
+            self._latest = max(earliest, nodes_time)
+        return self._latest
+
+    def _nodes_time_before(self, at: datetime.datetime) -> Optional[datetime.datetime]:
+        """The node's time, if that is known to be well before this one."""
+        nodes_time = self._writer._answer.time_now() if self._is_placed else None
+        return nodes_time if nodes_time and at - nodes_time > _SLIGHT_LEAD else None
 
     def _spelling(self, at: datetime.datetime) -> Any:
         if self._unit is None:
@@ -523,8 +564,8 @@ class WallClockWriter:
         """The writes of the next post. There are none only once it is closed."""
         with self._changed:
             if not self._changed.wait_for(lambda: self._waiting or not self._is_open, self._heartbeat):
-                self._add(b"", self._tick())
-            if self._fork_has_lost[0]:
+                self._add(b"", self._idle_tick())
+            if (self._run_file and self._run_file.take_loss()) or self._fork_has_lost[0]:
                 self._fork_has_lost[0] = 0
                 self._lose(self._tick())
             writes, size = [], 0
@@ -588,6 +629,9 @@ class WallClockWriter:
         writer = self._writer
         while True:
             try:
+                if self._lost_from and self._lost_from < (writer.until or _UNIX_EPOCH):
+                    writer._post(b"", self._lost_from, gap=True)
+                self._lost_from = None
                 writer._post(body, until, self._is_in_a_gap(), last, bad)
                 self._has_posted = True
                 return

@@ -24,4 +24,4 @@ Found by a model that tested [run files](../a-clean-stop.md), before their relea
 
 **Test.** `PythonWritersTest.aCrashsGapLastsUntilTheNextStartThoughThatHasASlowClock`.
 
-**What no writer can mend.** If it was the crashed run's clock that was fast throughout, that run has promised time that had not come, and the node may have sealed it. And a clock that stays wrong gives its records wrong times.
+A later run on real processes gave 15 `undecided`. A crashed run whose clock was fast throughout [needed another cure](a-fast-clock-promised-the-future.md).

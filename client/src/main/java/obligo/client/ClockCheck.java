@@ -2,6 +2,8 @@ package obligo.client;
 
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Collections;
+import java.util.List;
 import java.util.OptionalLong;
 
 /**
@@ -32,6 +34,12 @@ final class ClockCheck {
   /** The least by which the clock was ahead at the last answer. Negative if it was behind. */
   Duration lead() {
     return Duration.ofMillis(leadMs);
+  }
+
+  /** The lead, but zero if it is slight, and never more than the most. */
+  Duration leadBetween(Duration slight, Duration most) {
+    Duration lead = lead();
+    return lead.compareTo(slight) <= 0 ? Duration.ZERO : Collections.min(List.of(lead, most));
   }
 
   OptionalLong leadOutOfBoundsMs() {

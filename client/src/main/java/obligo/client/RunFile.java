@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Says that a ledger runs or has crashed, or where it stopped in good order. The node cannot keep
- * this, since a run may begin and crash without ever reaching it.
+ * this, since a run may begin and crash without ever reaching it. A ledger that has had to refuse
+ * an event also leaves a mark beside the file, for a run that may have read the file already.
  */
 final class RunFile {
   static final RunFile NONE = new RunFile(null);
@@ -30,6 +31,9 @@ final class RunFile {
     this.path = path;
     found = read();
     write(running);
+    if (takeLoss()) {
+      forgetTheStop();
+    }
   }
 
   /** Begins a run. */
@@ -56,6 +60,27 @@ final class RunFile {
     if (!read().startsWith(RUNNING)) {
       write(RUNNING + "after it had stopped");
     }
+    try {
+      if (path != null) {
+        Files.writeString(markBeside(path), "");
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Whether any run has noted a loss since the last call. */
+  boolean takeLoss() {
+    if (path == null || !Files.exists(markBeside(path))) {
+      return false;
+    }
+    // A mark that cannot be deleted stays, and so does the gap.
+    var unused = markBeside(path).toFile().delete();
+    return true;
+  }
+
+  private static Path markBeside(Path path) {
+    return path.resolveSibling(path.getFileName() + ".lost");
   }
 
   private static String textOf(Position position) {

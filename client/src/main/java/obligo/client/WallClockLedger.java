@@ -75,6 +75,9 @@ public final class WallClockLedger implements AutoCloseable {
   private final Duration skew;
   private final RunFile runFile;
 
+  /** How far the clock is known to be ahead of the nodes', or zero if that is slight. */
+  private final Supplier<Duration> lead;
+
   /** A second caller of {@link #close} waits here until the first has flushed. */
   private final Object closing = new Object();
 
@@ -82,7 +85,7 @@ public final class WallClockLedger implements AutoCloseable {
   private CompletableFuture<Position> saved = new CompletableFuture<>();
   private long eventsBytes;
 
-  /** The latest epoch in which it has looked at the clock. The open one may be later. */
+  /** The latest epoch in which it has looked at the clock. The open one may be another. */
   private long latestSeen;
 
   /** Whether some of the open epoch went unwatched, so that it must end as a gap. */
@@ -117,8 +120,10 @@ public final class WallClockLedger implements AutoCloseable {
       InstantSource clock,
       ClockBounds bounds,
       Ticker ticker,
-      RunFile runFile) {
+      RunFile runFile,
+      Supplier<Duration> lead) {
     this.runFile = runFile;
+    this.lead = lead;
     this.ledger = ledger;
     this.timetable = timetable;
     this.clock = new GuardedClock(clock, ticker, bounds.step());
@@ -189,11 +194,14 @@ public final class WallClockLedger implements AutoCloseable {
           "this clock is %d s ahead of the nodes', and would end the future as a gap. Mend it, and start again"
               .formatted(check.lead().toSeconds()));
     }
-    if (check.lead().compareTo(timetable.epochLength().plus(bounds.skew())) > 0) {
+    Duration slight = timetable.epochLength().plus(bounds.skew());
+    Supplier<Duration> lead = () -> check.leadBetween(slight, bounds.step());
+    if (!lead.get().isZero()) {
       // The clock has leapt since the stop, over epochs that may yet come.
       runFile.forgetTheStop();
     }
-    var started = new WallClockLedger(ledger, timetable, clock, bounds, Ticker.SYSTEM, runFile);
+    var started =
+        new WallClockLedger(ledger, timetable, clock, bounds, Ticker.SYSTEM, runFile, lead);
     Daemons.start("ledger-clock", started::keepTime);
     return started;
   }
@@ -398,7 +406,7 @@ public final class WallClockLedger implements AutoCloseable {
   }
 
   private synchronized Duration untilNextTick() {
-    return untilEndOf(ledger.position().epoch());
+    return untilEndOf(Math.max(latestSeen, ledger.position().epoch()));
   }
 
   /** Never more than an epoch, as the clock may step either way while we sleep. */
@@ -491,7 +499,7 @@ public final class WallClockLedger implements AutoCloseable {
       throw new Unavailable("the ledger was closed");
     }
     Instant now = requireTime();
-    endEpochsBefore(now);
+    endEpochsBefore(now, Duration.ZERO);
     return now;
   }
 
@@ -503,8 +511,9 @@ public final class WallClockLedger implements AutoCloseable {
                     "the clock has leapt ahead, so the ledger is halted; set the clock back, or if it is right, start the ledger again"));
   }
 
+  /** With no event to place, a fast clock seals no epoch that is yet to come at the nodes. */
   private void endPastEpochsUnlessHalted() {
-    time().ifPresent(this::endEpochsBefore);
+    time().ifPresent(now -> endEpochsBefore(now, lead.get()));
   }
 
   /** Nothing while the ledger is halted. It refuses events then, so the open epoch is a gap. */
@@ -515,16 +524,25 @@ public final class WallClockLedger implements AutoCloseable {
     return now;
   }
 
-  private void endEpochsBefore(Instant now) {
+  private void endEpochsBefore(Instant now, Duration heldBack) {
     long present = epochAt(now);
+    long due = epochAt(now.minus(heldBack));
     long open = ledger.position().epoch();
     if (present > latestSeen + 1) {
       missUntil(present);
-    } else if (present > open) {
-      send(missedPart ? Batch.End.GAP : Batch.End.SEAL);
+    } else if (due > open) {
+      if (runFile.takeLoss()) {
+        missUntil(open);
+      }
+      Batch.End end = missedPart ? Batch.End.GAP : Batch.End.SEAL;
+      send(end);
+      if (due > open + 1) {
+        var unused = ledger.endThrough(due - 1, end, ledger::enqueue);
+      }
     }
-    latestSeen = Math.max(latestSeen, present);
-    if (present > open) {
+    // After a step back, the epochs that were held back are yet to be watched.
+    latestSeen = Math.max(Math.min(latestSeen, open), present);
+    if (ledger.position().epoch() > open) {
       applyWaiting();
     }
   }

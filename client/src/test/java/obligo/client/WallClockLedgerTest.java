@@ -21,6 +21,7 @@ import obligo.client.WallClockLedger.Timetable;
 import obligo.formats.BatchBytes;
 import obligo.formats.BatchRequest;
 import obligo.formats.ClockHeaders;
+import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Event;
 import org.junit.jupiter.api.AutoClose;
@@ -40,6 +41,7 @@ class WallClockLedgerTest {
   private long nowMillis;
   private long oversleptMillis;
   private long clockErrorMillis;
+  private long knownLeadMillis;
   private ClockBounds bounds = new ClockBounds(Duration.ZERO, Duration.ofSeconds(10));
 
   /** Another thread does this during the next sleep. */
@@ -110,6 +112,57 @@ class WallClockLedgerTest {
     assertThatThrownBy(() -> recordAt(stopped, 60)).isInstanceOf(Unavailable.class);
     resumeAt(350, folder).close();
     assertThat(saved()).containsExactly("0 MORE [50]", "0-2 GAP []", "3 GAP []");
+  }
+
+  @Test
+  void evenIfTheNextRunHasBegun(@TempDir Path folder) {
+    WallClockLedger stopped = stopAfterAnEventAt50(folder);
+    try (WallClockLedger ledger = resumeAt(150, folder)) {
+      assertThatThrownBy(() -> recordAt(stopped, 160)).isInstanceOf(Unavailable.class);
+      tickAt(ledger, 200);
+      tickAt(ledger, 300);
+    }
+    assertThat(saved())
+        .containsExactly("0 MORE [50]", "0 SEAL []", "1 GAP []", "2 SEAL []", "3 GAP []");
+  }
+
+  @Test
+  void aFastClockSealsTheFutureOnlyForAnEvent() {
+    try (WallClockLedger ledger = runIdleWithAFastClock()) {
+      recordAt(ledger, 450);
+    }
+    assertThat(saved()).containsExactly("0 SEAL []", "1 SEAL []", "2-3 SEAL []", "4 GAP [450]");
+  }
+
+  @Test
+  void soOnceItIsSetRightEventsGetTheirOwnEpochsAndAPauseIsSeen() {
+    try (WallClockLedger ledger = runIdleWithAFastClock()) {
+      clockErrorMillis = -300;
+      knownLeadMillis = 0;
+      recordAt(ledger, 450);
+      tickAt(ledger, 750);
+    }
+    assertThat(saved()).containsExactly("0 SEAL []", "1 GAP [450]", "2-3 GAP []", "4 GAP []");
+  }
+
+  /** The node gets the same from a right clock if its own is slow, and must then give verdicts. */
+  @Test
+  @KnownBug(value = "fast-clock", fails = "their true epoch")
+  void theTrueEpochOfEventsThatAFastClockHasMovedIsNotSealedAsEmpty() {
+    try (WallClockLedger ledger = runIdleWithAFastClock()) {
+      recordAt(ledger, 450);
+      clockErrorMillis = -300;
+      recordAt(ledger, 460);
+    }
+    assertThat(saved()).as("their true epoch").doesNotContain("1 SEAL []");
+  }
+
+  /** The clock says 400 ms when it returns, and the nodes' 100. */
+  private WallClockLedger runIdleWithAFastClock() {
+    knownLeadMillis = 300;
+    WallClockLedger ledger = startAt(-1);
+    IntStream.rangeClosed(0, 4).forEach(epoch -> tickAt(ledger, 100L * epoch));
+    return ledger;
   }
 
   @Test
@@ -617,7 +670,8 @@ class WallClockLedgerTest {
             nowMillis = endMillis;
           }
         },
-        runFile);
+        runFile,
+        () -> Duration.ofMillis(knownLeadMillis));
   }
 
   private void tickAt(WallClockLedger ledger, long millis) {

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import obligo.golden.Installed;
+import obligo.golden.KnownBug;
 import obligo.node.deployment.Deployment;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -257,6 +258,80 @@ class PythonWritersTest {
         """;
     assertThat(PythonClientTest.outputOf(CUT_OFF_WITH_A_WRONG_CLOCK + program))
         .containsExactly("1 0 False", "2 1 False", "3 0 True", "4 1 True", "5 1 True");
+  }
+
+  /** The writer's clock is 30 s fast until it is set right. */
+  private static final String WITH_A_FAST_CLOCK =
+      WITH_A_RUN_FILE
+          + """
+          right = obligo._now
+          obligo._now = lambda: right() + datetime.timedelta(seconds=30)
+          """;
+
+  @Test
+  void anIdleWriterWithAFastClockPromisesNoTimeThatIsYetToCome() throws IOException {
+    String program =
+        """
+        writer = obligo.WallClockWriter(client, "a", "w", heartbeat=0.01)
+        began = obligo._parse_time(position["until"])
+        while position["next"] < 10:
+            pass
+        writer.close()
+        print(obligo._parse_time(position["until"]) - began < datetime.timedelta(milliseconds=50))
+        """;
+    assertThat(PythonClientTest.outputOf(WITH_A_FAST_CLOCK + program)).endsWith("True");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "writer = start()", "writer.close(); writer = start()"})
+  void whatAFastClockHasPromisedIsAGapOnceTheClockIsRight(String restart) throws IOException {
+    String program =
+        """
+        writer = start()
+        writer.write({}).result()
+        writer.write({}).result()
+        obligo._now, save = right, Process.do_POST
+        def noting(self):
+            promised = position["until"]
+            save(self)
+            if position["until"] < promised and "gap=true" in self.path:
+                taken_back.set()
+        Process.do_POST, taken_back = noting, threading.Event()
+        %s
+        writer.write({}).result()
+        print(taken_back.wait(5))
+        """
+            .formatted(restart);
+    assertThat(PythonClientTest.outputOf(WITH_A_FAST_CLOCK + program))
+        .startsWith("1 0 False", "2 1 False", "3 1 False")
+        .endsWith("True");
+  }
+
+  /** The node gets the same from a right clock if its own is slow, and must then give verdicts. */
+  @Test
+  @KnownBug(value = "fast-clock", fails = "the record's post")
+  void andSoIsTheTrueTimeOfARecordThatItDates() throws IOException {
+    String program = "start().write({}).result()";
+    assertThat(PythonClientTest.outputOf(WITH_A_FAST_CLOCK + program))
+        .as("the record's post")
+        .endsWith("2 1 True");
+  }
+
+  @Test
+  void aRecordThatTheOldProcessRefusesIsAGapInTheNextRun() throws IOException {
+    String program =
+        """
+        old = start()
+        old.close()
+        with start() as writer:
+            writer.write({}).result()
+            with contextlib.suppress(ValueError):
+                old.write({})
+            for _ in range(3):
+                writer.write({}).result()
+        """;
+    assertThat(PythonClientTest.outputOf(WITH_A_RUN_FILE + program))
+        .endsWith("4 1 False", "5 1 True", "6 1 True", "7 1 False", "8 0 False");
   }
 
   @Test

@@ -244,7 +244,8 @@ final class ExactWriters extends WriterPolicy {
     if (post.declaresGap()) {
       long lostFromMs = Timestamps.toMs(before.position.untilNs());
       if (numbered.untilNs() > 0) {
-        state.doubts.addGapBefore(lostFromMs, numbered.untilNs());
+        // An earlier time takes back what a fast clock has promised, as far as that is unsealed.
+        state.doubts.addGapBefore(Math.min(lostFromMs, statedMs), untilNs);
       }
       if (numbered.untilNs() == 0 || post.isLast()) {
         state.doubts.addGap(lostFromMs, nowMs);

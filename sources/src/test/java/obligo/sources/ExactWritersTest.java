@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -18,6 +21,8 @@ class ExactWritersTest {
   private static final String EXACT = "'time': '/ts', 'unit': 'ms', 'exact': true, 'writers': ";
   static final String ONE = EXACT + "['a']";
   private static final String TWO = EXACT + "['a', 'b']";
+
+  private static final int MANY_GAPS = 4_100;
 
   private static WriterPosition at(long next, long untilMs) {
     return new WriterPosition(next, (Shop.NOON_MS + untilMs) * Timestamps.NANOS_IN_MS, false);
@@ -124,6 +129,49 @@ class ExactWritersTest {
     node.post("b", 2, 9_000, "");
     node.runUntil(9_200);
     assertThat(node.gaps()).containsExactly(2_000L, 2_100L, 2_200L);
+  }
+
+  @Test
+  void aGapWithAnEarlierUntilTakesBackAPromiseThatIsNotSealedYet() {
+    var node = new TestNode(ONE);
+    node.post("a", 1, 1_300, "");
+    node.runUntil(1_050);
+    node.post("a", 2, 800, "", "gap");
+    node.failOverFor(0);
+    node.post("a", 3, 2_000, "");
+    node.runUntil(2_100);
+    assertThat(node.gaps()).containsExactly(1_000L, 1_100L, 1_200L);
+    assertThat(node.sealedUntilMs()).isEqualTo(2_000);
+  }
+
+  @Test
+  void aSilentWriterMayJoinAnothersGapsButLosesNone() {
+    assertThat(Set.copyOf(gapsInEveryOtherEpochBesideASilentWriter()))
+        .containsAll(LongStream.rangeClosed(1, MANY_GAPS).map(it -> 200 * it).boxed().toList());
+  }
+
+  @Test
+  @KnownBug(value = "merged-gaps", fails = "epochs that are gaps")
+  void norDoesItAddAny() {
+    assertThat(gapsInEveryOtherEpochBesideASilentWriter().size())
+        .as("epochs that are gaps")
+        .isEqualTo(MANY_GAPS);
+  }
+
+  private static List<Long> gapsInEveryOtherEpochBesideASilentWriter() {
+    var node = new TestNode(TWO);
+    node.post("b", 1, 100, "");
+    long endMs = 200L * (MANY_GAPS + 1);
+    node.runUntil(endMs);
+    node.post("a", 1, 100, "");
+    for (int gap = 1; gap <= MANY_GAPS; gap++) {
+      node.post("a", 2L * gap, 200L * gap, "");
+      node.post("a", 2L * gap + 1, 200L * gap + 50, "", "gap");
+    }
+    node.post("b", 2, endMs, "");
+    node.post("a", 2L * MANY_GAPS + 2, endMs, "");
+    node.runUntil(endMs + 60_000);
+    return node.gaps();
   }
 
   @Test

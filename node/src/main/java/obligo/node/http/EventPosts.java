@@ -305,6 +305,7 @@ final class EventPosts {
   }
 
   private void send(NodeSource.Answer answer, Request request) throws IOException {
+    request.setHeader(ClockHeaders.TIME, Long.toString(host.clock().nowMs()));
     switch (answer) {
       case NodeSource.Saved(RecordCounts counts) -> request.json(ReportJson.write(counts));
       case NodeSource.NotSaved(Outcome why) -> throw ingest.problemOf(request, why);
@@ -338,9 +339,7 @@ final class EventPosts {
         throw Problem.notFound(
             "%s gives %s no exact writer %s".formatted(Sources.FILE, name, Json.quote(writer)));
       }
-      NodeSource.Answer position = source.positionOf(writer);
-      request.setHeader(ClockHeaders.TIME, Long.toString(host.clock().nowMs()));
-      send(position, request);
+      send(source.positionOf(writer), request);
     } catch (Problem problem) {
       if (problem.location().isEmpty() || request.relayed()) {
         throw problem;
