@@ -627,11 +627,12 @@ class WallClockWriter:
 
     def _save(self, body: bytes, until: datetime.datetime, last: bool = False, bad: Optional[str] = "refuse") -> None:
         writer = self._writer
+        with self._changed:
+            lost_from, self._lost_from = self._lost_from, None
         while True:
             try:
-                if self._lost_from and self._lost_from < (writer.until or _UNIX_EPOCH):
-                    writer._post(b"", self._lost_from, gap=True)
-                self._lost_from = None
+                if lost_from and lost_from < (writer.until or _UNIX_EPOCH):
+                    writer._post(b"", lost_from, gap=True)
                 writer._post(body, until, self._is_in_a_gap(), last, bad)
                 self._has_posted = True
                 return
