@@ -76,6 +76,9 @@ The other 180,000 were filled afterwards. Each was `met` once, and none of the f
 
 **A wrong guess.** The first run of the new test kept nothing. Its deadlines were 300 epochs, and a rule lasts only from 600.
 
+**A lead that was ruled out.** An instance whose steps waited for a silent node got no verdict after `accept-loss`. On real processes, that node was at epoch 360, another at 700, and the cut was 750. The instance that stayed open beyond 750 was `met`. The one that the silent node's epoch 618 broke was retracted, as any is that the epochs through `readThrough` decide.
+It cannot have had a verdict, but to know that takes a `readThrough` for each node, which changes the control log, the lease and the rows.
+
 ## An attempt at K31, which failed
 
 `Judge.decideAsOfTheLoss` was made to judge an abandoned row like any other in doubt, by taking out its first retraction. The marked test then passed: all 200 instances were `undecided`. But `theEndOfARuleGivesNoSecondVerdict` had 20 second verdicts, of a rule that was abandoned before the loss.

@@ -15,4 +15,4 @@
 
 **Cost.** One more restatement, an epoch later, in that case alone.
 
-**Test.** `WallClockLedgerTest.restatingUntilNoneIsNeededCoversEventsThatWereDeclaredSinceTheLedgerOpened` failed before.
+**Test.** `WallClockLedgerTest.restatingUntilNoneIsNeededCoversEventsThatWereDeclaredSinceTheLedgerOpened` failed before. In the tester's run, repeated once, the key that is off was `broken`.

@@ -14,6 +14,8 @@
 | tell the room in a refusal or a vote too | not built: it changes a format between processes |
 | **hold back only commands** | chosen. A follower that is level answers the term's first entry as before, and that reply has its room |
 
+In the tester's run, repeated once, the follower kept its 11 MiB, and all 102,000 verdicts came once.
+
 **Cost.** A follower that lacks commands when the term begins, or that has been away, gets them one round trip later. That delays a failover only if no follower that answers is level. This is counted from the code, and was not timed.
 
 **Test.** `ShortOfDiskTest.aNewLeaderSendsNoEntriesToAFollowerThatHasNoRoom` failed before. It fills no disk: the follower's replies are made to say that it has no room, and the test sees the entries that it is sent. No test has a follower whose disk filled while it was away.

@@ -10,6 +10,8 @@
 
 **What is left.** A new hub has no claim of a node that is away, and counts it from epoch 0. A rule with no deadline still counts for good. A dead node that is retired holds journals until it is closed, [on purpose](retired-closes.md). `JournalClaimsTest.evenOnceItsHubHasRestarted` shows the first, as **K97-rest**.
 
+The new hub could take the node's oldest open instance from its partition instead. That was weighed, and not built. It needs a new answer of the log, and a node's claim also covers rows that it salvages or copies again. A claim that is too late makes instances `undecided`, which is worse than a journal that grows.
+
 **Cost.** A hub keeps a number for each pair of places, where it kept a bit for each node. That was not measured.
 
 **Tests.** `JournalClaimsTest.norThoseThatOnlyItsFormerRulesRead`, and for the bound `unlessTheirInstancesCanStillBeOpen`.
