@@ -36,7 +36,7 @@ record CoveredEpochs(
   }
 
   private long allBeginMs(ToLongFunction<RecordFile> beginMs) {
-    return filesOfEachWriter().mapToLong(its -> leastOf(its, beginMs)).max().orElseThrow();
+    return logs().mapToLong(its -> leastOf(its, beginMs)).max().orElseThrow();
   }
 
   private static long leastOf(List<RecordFile> files, ToLongFunction<RecordFile> timeMs) {
@@ -57,7 +57,7 @@ record CoveredEpochs(
                 file.latestMs() - file.frayedMs(),
                 writers.isEmpty() ? Long.MAX_VALUE : file.latestMsOf(node));
     long untilMs =
-        filesOfEachWriter()
+        logs()
             .mapToLong(its -> its.stream().mapToLong(latestMs).max().orElse(0))
             .min()
             .orElseThrow();
@@ -67,11 +67,18 @@ record CoveredEpochs(
   /** The last file of each writer that stops in an earlier epoch than another. */
   List<RecordFile> endingEarly() {
     long lastEpoch = times.epochAt(files.stream().mapToLong(RecordFile::latestMs).max().orElse(0));
-    return filesOfEachWriter()
+    return logs()
         .flatMap(its -> its.stream().max(Comparator.comparingLong(RecordFile::latestMs)).stream())
         .filter(last -> times.epochAt(last.latestMs()) < lastEpoch)
         .distinct()
         .toList();
+  }
+
+  /** Each must cover a time, for that to be covered. */
+  private Stream<List<RecordFile>> logs() {
+    return files.stream().anyMatch(file -> file.writerAmong(writers).isPresent())
+        ? filesOfEachWriter()
+        : ParallelLogs.among(files);
   }
 
   /** Files that are not named after the writers are taken to hold the records of them all. */

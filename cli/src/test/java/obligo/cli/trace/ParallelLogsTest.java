@@ -1,0 +1,78 @@
+package obligo.cli.trace;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import obligo.cli.author.BacktestCommand;
+import obligo.formats.Json;
+import obligo.language.WorkloadFolder;
+import obligo.model.EpochOffset;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ParallelLogsTest {
+  private static final long NOON_S = 1_896_091_200L;
+
+  @TempDir Path folder;
+
+  /** Each of the bank's files is given with the seconds that it covers. No sale is paid. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'any' | a 0 60, b 20 40                                | undecided broken undecided
+          'any' | web-1 0 60, web-2 20 40                        | undecided broken undecided
+          'any' | web-1.1 0 20, web-1 20 60, web-2 20 60         | undecided broken broken
+          ['w'] | host1 0 60, host2 0 40                         | broken broken undecided
+          'any' | a-1 0 20, a-2 20 60, b-1 0 40, b-2 40 60       | broken broken broken
+          'any' | export1 0 25, export2 20 45, export3 40 60     | broken broken broken
+          'any' | log-1 0 21, log-2 20 60                        | broken broken broken
+          """)
+  void oneWritersLogVouchesForNoOthersTime(String writers, String files, String verdicts)
+      throws IOException {
+    write("topology.json", "{'nodes': ['till', 'bank']}");
+    write(
+        "rules.obl",
+        "event sale() event paid() rule r on s: sale at till expect eventually[0,10] paid at bank");
+    write(
+        "sources.json",
+        "{'sources': [{'from': 'http', 'at': 'all', 'time': '/ts', 'unit': 's', 'lateness': '2s', 'writers': %s}]}"
+            .formatted(writers));
+    write("trace/till.jsonl", lines("sale", Stream.of("10", "30", "50")));
+    for (String file : files.split(", ", -1)) {
+      String[] words = file.split(" ", -1);
+      write("trace/bank/" + words[0] + ".jsonl", lines("tick", Stream.of(words).skip(1)));
+    }
+
+    var out = new ByteArrayOutputStream();
+    var _ =
+        BacktestCommand.print(WorkloadFolder.load(folder), new EpochOffset(0, true), false, out);
+
+    assertThat(
+            out.toString(UTF_8)
+                .lines()
+                .sorted()
+                .map(line -> Json.parse(line).get("verdict").text()))
+        .containsExactly(verdicts.split(" ", -1));
+  }
+
+  private static String lines(String type, Stream<String> seconds) {
+    return seconds
+        .map(it -> "{'type': '%s', 'ts': %d}\n".formatted(type, NOON_S + Long.parseLong(it)))
+        .collect(Collectors.joining());
+  }
+
+  private void write(String name, String text) throws IOException {
+    Files.createDirectories(folder.resolve(name).resolveSibling(""));
+    Files.writeString(folder.resolve(name), text.replace('\'', '"'));
+  }
+}
