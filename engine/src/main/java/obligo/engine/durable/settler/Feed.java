@@ -336,10 +336,14 @@ public final class Feed {
     return !searches.getFirst().first().next().isBefore(searches.getLast().end());
   }
 
-  /** The rest is searched for once the owner has taken these. */
-  private void tellASpanOfThePast() {
+  /**
+   * The rest is searched for once the owner has taken these. A search that is over goes whole,
+   * since the next would have further epochs to search, and might never catch up with a busy key.
+   */
+  private void tellASpanOfThePast(long nowMs) {
     if (haveSearchesFoundTooMuch()
         && searchesOneInstance()
+        && !searches.getFirst().advance(nowMs)
         && searches.getFirst().giveFirstSpan(piece, this::add)) {
       send(Cursor.NO_MARK, 0);
       putSearchesBack();
@@ -383,7 +387,7 @@ public final class Feed {
     if (!absent.isEmpty()) {
       awaitTheLeftOut();
     }
-    tellASpanOfThePast();
+    tellASpanOfThePast(nowMs);
     while (hasCredit()) {
       if (!searches.isEmpty()
           && searches.getFirst().advance(nowMs)
