@@ -21,3 +21,12 @@ We thought of doing that for any two new folders. But [moves under a silent writ
 In that layout, moving both seats while all writers were silent left a needless gap. So a leader that has saved nothing for a second asks those two whether a folder has begun since, and saves an empty entry if so. That is what any post would have done. `SourceTermTest` shows it.
 
 A model that tested this found that a failover in that layout took 4 s, and not 0.9, since the new leader waited for the dead one's answer. It now looks at its own folder first, and stops at the first denial. `OriginCallsTest` shows it.
+
+## Two ways round that question
+
+A model that tested the operator's tools at b7d53136 got the 20 `broken` twice more, on separate processes.
+
+- **After `move`.** The journal began in three sites, and `move` put a second seat beside the node's own. `Seats` kept the deployment of its process's start until a node was added, so the survivor saw no site with two seats, and asked nobody. The same old sites decided whether a close must be recorded before it is acknowledged. `Seats` now follows every change of the file. `LostSiteTest.soDoesOneWhoseSiteIsReplacedWithoutLoseSite` has the case.
+- **One new machine died** after the other had heard from it. Its silence counted as "my folder was kept". Only an answer now denies the loss, so one new folder and one silent seat leave the gap. `OriginCallsTest` shows it.
+
+**Cost.** A failover can leave a needless gap if one seat of such a site is silent for 3 s, and the other's folder has begun since the last saved entry. The empty entry above keeps that to a second or two after a move or a lost disk.

@@ -815,12 +815,20 @@ class LostSiteTest {
     }
   }
 
-  @Test
-  void soDoesOneWhoseSiteIsReplacedWithoutLoseSite() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneWhoseSiteIsReplacedWithoutLoseSite(boolean hasMovedThere) throws IOException {
     String source =
         "{'from':'http','at':'all','time':'/ts','unit':'ms','id':'/id','lateness':'100ms','retry':'500ms','writers':['w']}";
     var seats = Map.of("a", WEST, "b", List.of("b", "a", "c"), "c", OTHERS);
-    try (var cluster = inThreeSites(LocalServers.withSources(folder, source), seats).startAll()) {
+    try (var cluster = inThreeSites(LocalServers.withSources(folder, source), seats)) {
+      Deployment placed = cluster.deployment();
+      DeploymentFile.write(
+          placed.withProcesses(
+              it -> hasMovedThere && it.name().equals("a") ? inSite("north", it) : it),
+          cluster.file);
+      cluster.startAll();
+      DeploymentFile.write(placed, cluster.file);
       Await.until("both serve", () -> write(cluster, "b", "") && write(cluster, "c", ""));
       Await.until(
           "the survivor has a seal",

@@ -59,14 +59,16 @@ public final class Seats {
     return new Known(deployment, names, held, withStandIns);
   }
 
-  /** Learns of the nodes that have been added to the deployment. */
+  /** Learns of the nodes that have been added, and of the processes that have moved. */
   public synchronized void follow(Deployment deployment) {
     if (deployment.participants() > known.deployment.participants()) {
       known = index(deployment, layout);
+    } else if (deployment.participants() == known.deployment.participants()) {
+      known = new Known(deployment, known.names, known.held, known.withStandIns);
     }
   }
 
-  /** As it was when the last node was added. */
+  /** The newest that it has followed. */
   public Deployment deployment() {
     return known.deployment;
   }

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -67,8 +68,9 @@ record OriginCalls(SourceTime time, List<String> peers, List<String> pair) {
     if (sinceMs == 0 || pair.isEmpty() || (isOfThePair && time.folderSince(sinceMs) != Kind.NEW)) {
       return false;
     }
-    // The first denial settles it, so a dead seat is not waited for.
-    var areAllNew = new CompletableFuture<Boolean>();
+    // The first denial settles it, so a dead seat is not waited for. But silence is no denial.
+    var mayBeLost = new CompletableFuture<Boolean>();
+    var isAnyNew = new AtomicBoolean(isOfThePair);
     List<String> others = pair.stream().filter(peers::contains).toList();
     var awaited = new AtomicInteger(others.size());
     for (String seat : others) {
@@ -76,13 +78,17 @@ record OriginCalls(SourceTime time, List<String> peers, List<String> pair) {
           call(seat, sinceMs)
               .whenComplete(
                   (reply, failure) -> {
-                    boolean isNew = failure == null && saysNew(reply);
-                    if (!isNew || awaited.decrementAndGet() == 0) {
-                      areAllNew.complete(isNew);
+                    if (failure == null && saysNew(reply)) {
+                      isAnyNew.set(true);
+                    } else if (failure == null) {
+                      mayBeLost.complete(false);
+                    }
+                    if (awaited.decrementAndGet() == 0) {
+                      mayBeLost.complete(isAnyNew.get());
                     }
                   });
     }
-    return areAllNew.join();
+    return mayBeLost.join();
   }
 
   /** It never blocks, and is completed only if one says so. */
