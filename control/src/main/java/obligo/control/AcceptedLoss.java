@@ -22,6 +22,9 @@ public record AcceptedLoss(EpochGrant grant, long stamp, OptionalLong readThroug
   private static final int UNBOUNDED = 1;
   private static final int BOUNDED = 2;
 
+  /** That of the year 2004. Tokens that count from 1 would need a billion leases to get there. */
+  private static final long LEAST_STAMP = stampAt(1L << 30);
+
   public AcceptedLoss(EpochGrant grant, long stamp) {
     this(grant, stamp, OptionalLong.empty());
   }
@@ -29,6 +32,11 @@ public record AcceptedLoss(EpochGrant grant, long stamp, OptionalLong readThroug
   /** Leaves room for a lease in every second, each of which skips up to 2^20 tokens. */
   public static long stampAt(long unixSeconds) {
     return unixSeconds << 20;
+  }
+
+  /** Whether an owner that has this fencing token has gone on from some stamp. */
+  public static boolean precedes(long fencingToken) {
+    return fencingToken >= LEAST_STAMP;
   }
 
   public long cut() {

@@ -208,7 +208,11 @@ public final class NodeMonitor implements Monitor {
     if (producer.leased()) {
       bookmark = owner == null ? BookmarkBytes.inCheckpoint(producer.checkpoint()) : bookmark;
       watcher.accept(
-          new Standing(producer.pending().firstIncomplete(), plans.rulebook(), bookmark));
+          new Standing(
+              producer.pending().firstIncomplete(),
+              plans.rulebook(),
+              bookmark,
+              producer.fencingToken()));
     }
     if (owner == null && producer.leased()) {
       if (context.logsMetTriggers()) {

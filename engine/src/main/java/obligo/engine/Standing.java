@@ -10,5 +10,6 @@ import obligo.language.Rulebook;
  *     has lost epochs
  * @param rulebook the versions that it has heard of, which may declare more events
  * @param bookmark the last that the log had when it gave the lease, or empty
+ * @param fencingToken that of the lease
  */
-public record Standing(long nextEpoch, Rulebook rulebook, List<Long> bookmark) {}
+public record Standing(long nextEpoch, Rulebook rulebook, List<Long> bookmark, long fencingToken) {}

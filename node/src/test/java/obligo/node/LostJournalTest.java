@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import obligo.formats.Json;
 import obligo.node.deployment.Settings;
+import obligo.node.deployment.Timetable;
 import obligo.node.host.LeaseRanks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -97,6 +98,42 @@ class LostJournalTest {
       save(cluster, "{'node':'a','epoch':%d,'events':[{'type':'ask','id':1}]}".formatted(lost));
 
       Await.until("it has a verdict", () -> !verdicts(cluster).isEmpty());
+      assertThat(verdicts(cluster)).containsExactly(lost + ".0 undecided");
+    }
+  }
+
+  @Test
+  void soDoesOneThatIsLostTogetherWithTheLog() throws IOException {
+    String source =
+        "{'from': 'http', 'at': 'b', 'time': '/ts', 'unit': 'ms', 'lateness': '100ms', 'retry': '1s', 'max_ahead': '1s', 'writers': ['w']}";
+    Files.writeString(
+        folder.resolve("sources.json"), ("{'sources': [" + source + "]}").replace('\'', '"'));
+    long first = System.currentTimeMillis() / 100;
+    var settings = Settings.DEFAULT.withTimetable(new Timetable(first, 0, /* hasPast= */ false));
+    try (var cluster = new LocalServers(folder, settings).startAll()) {
+      Await.until("b serves", () -> postAtB(cluster, "?writer=w").statusCode() == 200);
+      long lost = System.currentTimeMillis() / 100;
+      Await.until(
+          "the log has b's replies",
+          () -> postAtB(cluster, "?writer=w").statusCode() == 200 && loggedAtB(cluster) > lost + 2);
+
+      cluster.whileAllAreStopped(
+          data -> {
+            boolean isOfTheLog = data.getFileName().toString().startsWith("log");
+            Files.move(isOfTheLog ? data : data.resolve("journal-1"), Path.of(data + ".lost"));
+          });
+      cluster.awaitInStatus("It has halted");
+      var accept =
+          cluster
+              .request("log-0", "/v1/accepted-loss", cluster.token)
+              .POST(BodyPublishers.noBody());
+      Await.until("the loss is accepted", () -> cluster.send(accept).statusCode() == 200);
+      save(cluster, "{'node':'a','epoch':%d,'through':%d}".formatted(first, lost - 1));
+      save(cluster, "{'node':'a','epoch':%d,'events':[{'type':'ask','id':1}]}".formatted(lost));
+
+      Await.until(
+          "it has a verdict",
+          () -> postAtB(cluster, "?writer=w").statusCode() == 200 && !verdicts(cluster).isEmpty());
       assertThat(verdicts(cluster)).containsExactly(lost + ".0 undecided");
     }
   }

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import obligo.control.AcceptedLoss;
 import obligo.engine.Monitor;
 import obligo.engine.MonitorStatus;
 import obligo.engine.Standing;
@@ -509,6 +510,11 @@ public final class JournalReplica extends Replica {
   /** The epochs that the verdict log has and the journal lacks, once the monitor has heard. */
   Optional<JournalLoss.Epochs> lostEpochs() {
     return core.standing().flatMap(this::lostBy).filter(_ -> leading());
+  }
+
+  /** Whether its partition has lost its record of this node, once the monitor has heard. */
+  boolean wasForgottenByTheLog() {
+    return core.standing().filter(it -> AcceptedLoss.precedes(it.fencingToken())).isPresent();
   }
 
   /** The journal is read second, since it only grows for as long as this replica leads. */

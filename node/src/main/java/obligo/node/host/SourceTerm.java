@@ -102,7 +102,7 @@ final class SourceTerm {
       return 0;
     }
 
-    /** Whether the verdict log has epochs that the journal lacks. */
+    /** Whether the verdict log has epochs that the journal lacks, or may have had some. */
     boolean hasLostEpochs();
 
     /** Why it could not take these batches now, if that is so. */

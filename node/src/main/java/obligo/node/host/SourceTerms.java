@@ -211,7 +211,14 @@ record SourceTerms(
 
     @Override
     public boolean hasLostEpochs() {
-      return replica.lostEpochs().isPresent();
+      return replica.lostEpochs().isPresent() || mayBeLostWithTheLog();
+    }
+
+    /** Nothing else then tells an empty journal from a new one. A topic is just read again. */
+    private boolean mayBeLostWithTheLog() {
+      return journal.savedHere().wholeEpochs() <= firstEpoch()
+          && !own.source().isOfATopic()
+          && replica.wasForgottenByTheLog();
     }
 
     @Override
