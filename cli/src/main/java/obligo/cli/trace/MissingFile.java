@@ -89,7 +89,10 @@ record MissingFile(RecordFile earlier, RecordFile later) {
       RecordFile later, RecordFile earlier, String stem, boolean areAlike) {
     String one = digitsOf(earlier, stem);
     String other = digitsOf(later, stem);
+    // Between 2030-01-30.9 and 2030-01-31.0 there may be 2030-01-30.10.
+    boolean beginsACount = later.writer().matches(".*\\d\\D0") && one.endsWith("9");
     if (!one.equals(other)
+        && !beginsACount
         && new BigInteger("0" + one).subtract(new BigInteger("0" + other)).abs().bitLength() <= 1) {
       return true;
     }

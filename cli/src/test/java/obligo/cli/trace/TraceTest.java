@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import obligo.cli.author.BacktestCommand;
 import obligo.formats.Json;
+import obligo.golden.KnownBug;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.model.EpochOffset;
@@ -134,6 +135,8 @@ class TraceTest {
     "log-2030-01-31-10, log-2030-01-31-12, undecided",
     "log-2030-01-31-23, log-2030-02-01-01, undecided",
     "log-2030-01-31.10, log, undecided",
+    "log.2030-01-30.9, log.2030-01-31.0, undecided",
+    "log.2030-01-31.0, log.2030-01-31.1, broken",
     "log-203001311200, log-203001311215, undecided",
     "log-201105, log, undecided",
     "2030013110, 2030013112, undecided",
@@ -162,6 +165,31 @@ class TraceTest {
     assertThat(backtest())
         .containsExactlyInAnyOrder("100.0 broken", "250.0 " + verdict, "450.0 broken");
     assertThat(report.contains("a file may be missing")).isEqualTo(verdict.equals("undecided"));
+  }
+
+  @Test
+  @KnownBug(value = "midnight", fails = "250.0 undecided")
+  void aDaysOnlyFileIsFollowedByTheNextDaysFirst() throws IOException {
+    writeTheFirstFilesOfTwoDays();
+    assertThat(backtest()).containsExactly("250.0 broken");
+  }
+
+  @Test
+  void butTheSameFilesAreLeftIfThatDaysSecondIsMissing() throws IOException {
+    writeTheFirstFilesOfTwoDays();
+    List<String> withoutIt = backtest();
+    write(
+        "trace/bank/log.2030-01-30.1.jsonl",
+        ticks(20_001) + line("paid", 2, 25_100) + ticks(29_999));
+
+    assertThat(backtest()).containsExactly("250.0 met");
+    assertThat(withoutIt).containsExactly("250.0 undecided");
+  }
+
+  private void writeTheFirstFilesOfTwoDays() throws IOException {
+    write("trace/till.jsonl", line("sale", 2, 25_000));
+    write("trace/bank/log.2030-01-30.0.jsonl", ticks(0, 20_000));
+    write("trace/bank/log.2030-01-31.0.jsonl", ticks(30_000, 50_000));
   }
 
   @ParameterizedTest
