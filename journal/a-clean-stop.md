@@ -26,4 +26,6 @@
 
 `WallClockLedger.stop` leaves the open epoch open, and `resume` seals up to the present. `resume` takes a supplier of the ledger, so that the file is marked before an opening that may fail. `close` still leaves a gap, since a `try` calls it after an exception too. `needsRestate` is true after each start, since states may end with the process.
 
-A ledger needs the cluster's declarations to build an event, so it cannot start while the cluster is away. To keep them in the file was not built: the ledger would also have to number its batches before it knows where the node stands. `LedgerTest.opensWhileTheClusterIsAway` shows that, as **start-while-away**.
+A ledger needs the cluster's declarations to build an event, so it cannot start while the cluster is away. To keep them in the file was not built: the ledger would also have to number its batches before it knows where the node stands. It could not check its clock against the nodes' either, and a ledger whose clock is ahead would seal the future. A second model came to the same end, by reading.
+
+`LedgerTest.resumesWhileTheClusterIsAway` shows it, as **start-while-away**. Its first form asked that of a plain `open`, which another test demands to throw, so no fix could have passed it. `PythonClientTest` has **no-run-file**.

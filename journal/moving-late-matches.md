@@ -35,7 +35,7 @@ Two wrong guesses showed there.
 
 - An event whose time is a range, whose fields the monitors no longer keep, or whose saving epoch is still open.
 - Any event of a rule with steps, of a rule that orders two matches, or of a rule of `on epoch` or `on start`. Nor one that changes a state that the rule reads.
-- One that is saved inside the window of a sum, or of an atom whose fields are read. Settlers merge such reports.
+- One that is saved inside the window of an atom whose fields are read, unless [only their sum is](bugs/k35-a-late-event-could-not-leave-a-sum.md). Settlers merge such reports.
 - One that is saved inside the window of a stored instance which asked only for any match, as a long `eventually` does. If it asked for epochs, the event is moved, but [leaves its saving epoch unknown](bugs/late-trigger-undecided.md#three-more-kinds-that-were-needless).
 - Any event of an instance that has been folded, has over 16,384 facts, or would need over 1,024 moves.
 

@@ -17,12 +17,18 @@ But a writer that fails at the closed port and gives up, as a plain `curl` does,
 
 ## What is left
 
-None of these had a new attempt at a fix.
+A second model went through the rest. For each it first wrote down the run with a real loss that looks most like the healthy one. Where the node is told the same in both, no fix is possible.
 
-| row | does it still hold? | marked test |
+| case | outcome | the healthy run, and the one with a loss |
 | --- | --- | --- |
-| K37: beyond about 16,000 late events, the oldest lose their fields | Yes. Every monitor that reads the node holds that list in its heap | `DelayedEventsTest` |
-| K41: time with no connector counts towards the next outage | Yes: 35 s without one and 20 s without brokers leave a gap. [The one fix](bugs/a-successor-overstated-an-outage.md#still-open-a-connectors-absence) was taken back. Nothing that the brokers or the connector state tells when the outage began | `DroppedRecordsTest` |
-| K43: a steady writer pauses without `until` | Yes, and now from `max_pause` on. A writer that drops its posts sends the same. `until` and `max_pause` are the statements that excuse it | `BlindSpotsTest` |
-| K44: a steady topic pauses, with no `"ticks"` | Yes, for every long pause, since habits are no longer learnt. `"ticks": false` is the statement | `DroppedRecordsTest` |
-| K46: a lone bad line is corrected | Yes. Its id could be its mark, but the decoders do not give that for a bad line, and the id may be the very thing that is wrong | `BlindSpotsTest` |
+| K37: the oldest late events lose their fields | [Mended in part](bugs/k37-spans-of-late-events.md) | `LateMatchesTest` |
+| K35, K38: a late event or a possible repeat cannot be moved | [Mended for sums](bugs/k35-a-late-event-could-not-leave-a-sum.md) | `RelocationTest`, `ReadAgainTest` |
+| K46: a lone bad line is corrected | [Mended with an `id` that is a list](bugs/k46-a-lone-bad-line.md). Without one the runs are the same | `DoubtsTest`, `BlindSpotsTest` |
+| K41: time with no connector counts towards the next outage | [The runs are the same](bugs/a-successor-overstated-an-outage.md#the-two-runs), even with whole ticks | `DroppedRecordsTest` |
+| K47: a topic had deleted messages, and nobody could ask at the cluster's birth | [The runs are the same](bugs/emptied-topic-leaves-states-unknown.md) | `TopicReadingTest` |
+| K43: a steady writer pauses without `until` | It still holds, from `max_pause` on. A writer that drops its posts sends the same. `until` and `max_pause` are the statements that excuse it | `BlindSpotsTest`, and `DoubtsTest.aHoleThatASteadyWriterNeverFillsIsAGapThoughLeadersChange` |
+| K44: a steady topic pauses, with no `"ticks"` | It still holds, for every long pause. A producer that drops its records leaves the same messages. `"ticks": false` is the statement | `DroppedRecordsTest` (blind-spots), and `aLongHoleInASteadyPartitionIsAGapThoughNobodyWatchedTheBrokers` |
+| `backtest` on `log.2030-01-30.0` and the next day's first file | [The files are the same](bugs/backtest-took-a-missing-file-for-empty.md#midnight) | `TraceTest` |
+| K48: a restatement just after `apply` | [Built for new events, and left out](bugs/p105-a-restatement-right-after-apply.md#a-second-attempt) | `EarlyRestatementsTest` |
+| K34, K36: a late trigger's rule has changed, or its time is a range | [Weighed, and not built](bugs/late-trigger-undecided.md#what-is-open). No proof is claimed | `LateTriggersTest` |
+| A Java ledger starts while the cluster is away | [Weighed, and not built](a-clean-stop.md#java). No proof is claimed | `LedgerTest` |

@@ -2,7 +2,7 @@
 
 **Still open.** D6 says that verdicts which needed a failed leader are back within 5 s. At a source whose writers are not exact, they are not. No verdict is lost or wrong. The way round is to use [exact writers](../../docs/sources.md#choose-a-kind), or a shorter `retry` if the writers allow it.
 
-**How it shows.** `faultcheck/run --scenario pause --sources http --nodes 4 --rate 200 --lean --seed 27000` fails `back-in-time`. No faster test shows it. These are single runs on four full cores.
+**How it shows.** `faultcheck/run --scenario pause --sources http --nodes 4 --rate 200 --lean --seed 27000` fails `back-in-time`. `LateSealsTest` shows the sum of the two waits in virtual time. These are single runs on four full cores.
 
 | build | verdicts over 5 s | they came so long after a region's leader was paused | after a settlement's |
 | --- | --- | --- | --- |

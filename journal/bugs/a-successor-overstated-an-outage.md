@@ -72,3 +72,16 @@ The test kills the connector, then the broker, and then pauses the connector. It
 **It has been seen.** With all these fixes, two runs shared four cores with other tests and a build, on a machine with up to six busy threads for each core. One left no gap while its faults lasted. In the other the broker was not seen within its 17 s, and one node left a gap for an outage of 50.2 s, of which the first 14 s came before the broker's death. Neither run got as far as its verdicts: both gave up at the same moment, when `status` had no answer for 15 s.
 
 One more run, which shared its four cores only with other tests, passed. Its longest outage was taken for 35 s.
+
+### The two runs
+
+The connector is away from 100 s to 135 s, and then gets no answer until 155 s, when there is a new leader. Ticks are whole throughout.
+
+- The broker worked until 135 s. No producer waited for over 20 s.
+- It hung from 100 s, woke at 153 s, took the ticks that their producer had kept, and lost its leadership. Another producer had given up a sale of 102 s after 50 s, as `max_outage` allows.
+
+Both leave the same messages with the same timestamps and epochs, and the same answers. So the gap that the second needs cannot be spared in the first. `DroppedRecordsTest.norIsItWhereTicksAreWhole` and `butTheSameSignsMayHideADroppedRecord` are the two. The known issues had said that ticks avoid this gap. They do so only if no leader has changed.
+
+A topic whose brokers stamp its messages (`LogAppendTime`) would tell the runs apart. That was not built, since the gap is decided before the backlog is read.
+
+So `KafkaUnderFaultsTest` can still fail, on cores so busy that its 46 s without an answer become 50.

@@ -24,3 +24,10 @@ Suspected by a model that tested the fix of [W325](w325-another-log-vouched-for-
 Now a hole that no log spans is a gap unless numbers show the files to be neighbours, a name is read both with and without a host's number, and anything may follow a writer's name. `soItIsOutsideAFolder`, `anotherWritersLogDoesNotHideAMissingFile` and `aFileIsNamedAfterItsWriterWhateverFollows` show it. `aRotatedFileCoversOnlyItsOwnWriter` had relied on such a hole, and its last file now begins where the one before ends. It costs a gap between the logs of two writers of `"any"` that do not overlap.
 
 **What is left.** With `"any"`, one writer's log can hide a missing file of another whose files are named with words, or as `web-1-3`. If several files of one day have only that day as their number, a missing one is not seen.
+
+## Midnight
+
+A model tried to spare `log.2030-01-30.0` and `log.2030-01-31.0` their gap. No fix is possible: if the first day had a second file and that is missing, the two that are left are the same to the byte. A short hole only makes the missing file short. A first file that is smaller than the others proves nothing either, since loggers also rotate at a restart.
+`TraceTest.aDaysOnlyFileIsFollowedByTheNextDaysFirst`, which is marked, and the test after it are the two runs.
+
+**That search found a false verdict.** The digits of `log.2030-01-30.9` and `log.2030-01-31.0` differ by one, so they passed for neighbours, and a missing `log.2030-01-30.10` for empty time. A count that begins anew is now no neighbour. `theTimeOfARotatedFileThatIsMissingIsUnknown` has that case, which fails without the fix.

@@ -12,6 +12,6 @@
 
 **Cost.** Making such a cluster starts one more JVM, and waits up to 10 s for brokers that do not answer.
 
-**Where the gap stays.** If the brokers did not answer, or the first epoch was set in the past. A deleted message may then have been the cluster's, and nothing shows otherwise.
+**Where the gap stays.** If the brokers did not answer, or the first epoch was set in the past. A deleted message may then have been the cluster's, and nothing shows otherwise. Take two topics with one deleted message each, of an hour before the cluster's birth and of just after it. The brokers say the same of both, and the retention proves nothing, since anybody may delete records. `TopicReadingTest.norAreTheyIfTheBrokersDidNotAnswerWhenItWasMade` and the test after it are those two, on a real broker.
 
 **Also considered.** To leave out the gap, or to turn the states off after it, would bring back W107's wrong verdicts.

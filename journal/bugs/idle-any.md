@@ -11,4 +11,4 @@ A build that counted the whole outage as time that the writers had reached faile
 
 **Not built.** A machine that stayed up but has not led since the last post could time the stop too, if followers saved their clocks. It matters only if the leader's machine alone reboots while every replica is stopped.
 
-**Tests.** `WrongClocksTest.anIdleSourceIsOnTimeAfterALongStop` and the one after it, and `SourceTermTest`.
+**Tests.** `WrongClocksTest.anIdleSourceIsOnTimeAfterALongStop` and the one after it, and `SourceTermTest`. `LateSealsTest` has the marked test of a reboot.

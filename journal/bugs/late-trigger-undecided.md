@@ -90,3 +90,13 @@ These are still `undecided`, though the saved events decide them. No proof is cl
 - **The rule has a match in its own epoch and node**, but either order would give the same verdict.
 - **By arrival**, though every time in the range would give the same verdict.
 - **Its states' past is released**, though the journal still has those epochs. Monitors could release them `max_lateness` later, at the cost of keeping that much more.
+
+A second model weighed these again, [mended sums](k35-a-late-event-could-not-leave-a-sum.md), and built nothing for the triggers.
+
+| way | trouble |
+| --- | --- |
+| Judge a doubted instance again from the journals | Its owner has only its own. To read the others' is a second way to ask, beside the obligations, and needs the old form of the rule at each settler |
+| Judge a range of times once for each of its epochs | An instance has one first epoch, in the heap, in checkpoints and in the store. By arrival a range may have hundreds |
+| Judge it once, with the window that all those epochs share | That proves only what one match proves, and each such window is another plan |
+
+`LateTriggersTest.aRangeOfTimesThatAllGiveOneVerdictGivesThat` is the marked test of a range.

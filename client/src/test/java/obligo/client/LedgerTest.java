@@ -9,7 +9,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -26,6 +29,7 @@ import obligo.model.Position;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class LedgerTest {
@@ -465,11 +469,18 @@ class LedgerTest {
 
   @Test
   @KnownBug(value = "start-while-away", fails = "not to raise a throwable but caught.*Unavailable")
-  void opensWhileTheClusterIsAway() {
+  void resumesWhileTheClusterIsAway(@TempDir Path folder) {
+    Path runFile = folder.resolve("run");
+    var timetable = new WallClockLedger.Timetable(Instant.now(), Duration.ofMillis(100));
+    InstantSource clock = InstantSource.system();
+    WallClockLedger.resume(runFile, () -> Ledger.open(endpoints(leader), "r0"), timetable, clock)
+        .stop();
     leader.close();
     Endpoints away = endpoints(leader).withPatience(Duration.ZERO);
 
-    assertThatCode(() -> Ledger.open(away, "r0").close()).doesNotThrowAnyException();
+    assertThatCode(
+            () -> WallClockLedger.resume(runFile, () -> Ledger.open(away, "r0"), timetable, clock))
+        .doesNotThrowAnyException();
   }
 
   @Test

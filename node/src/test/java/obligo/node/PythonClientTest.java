@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import obligo.golden.Installed;
+import obligo.golden.KnownBug;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Settings;
 import org.junit.jupiter.api.Test;
@@ -153,6 +154,24 @@ class PythonClientTest {
       first.join()
       print("late", counts[0]["late"])
       """;
+
+  @Test
+  @KnownBug(value = "no-run-file", fails = "waits")
+  void aWriterWithNoRunFileStartsWhileTheClusterIsAway() throws IOException {
+    String program =
+        """
+        import logging, socket, threading, obligo
+        logging.disable()
+        closed = socket.socket()
+        closed.bind(("127.0.0.1", 0))
+        client = obligo.Client(f"http://127.0.0.1:{closed.getsockname()[1]}", "token")
+        start = threading.Thread(target=obligo.WallClockWriter, args=(client, "a", "w"), daemon=True)
+        start.start()
+        start.join(2)
+        print("waits" if start.is_alive() else "has started")
+        """;
+    assertThat(outputOf(program)).containsExactly("has started");
+  }
 
   @Test
   void threadsLeaveAFailingProcessTogetherAndEachPostKeepsItsKey() throws Exception {
