@@ -33,8 +33,14 @@ class EarlyRestatementsTest {
   /** Before the change, a has ended epoch 9, and b that other one. */
   private static List<String> verdictsAfter(String events, int ofB, Path folder)
       throws IOException {
-    try (var cluster = new LocalServers(folder, Settings.DEFAULT, events).startAll()) {
-      save(cluster, "{'node':'a','epoch':0,'through':9}");
+    String rules = events + " rule first on q: ask at all expect once[0,1] ask() at here";
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT, rules).startAll()) {
+      save(cluster, "{'node':'a','epoch':0,'through':8}");
+      save(cluster, "{'node':'a','epoch':9,'events':[{'type':'ask'}]}");
+      // A version starts some seconds ahead of the monitors, and not of the ledgers.
+      Await.until(
+          "epoch 9 is judged",
+          () -> cluster.get("c", "/v1/verdicts?rule=first").body().contains("\"met\""));
       save(cluster, "{'node':'b','epoch':0,'through':%d}".formatted(ofB));
       long start = apply(cluster);
       save(
