@@ -19,7 +19,8 @@ import obligo.sources.LiveSource.Post;
  * fault can change what is sealed.
  *
  * <p>A writer that an applied change has taken out is given up. One that is only missing from this
- * machine's {@code sources.json} is waited for, since the next leader's may list it.
+ * machine's {@code sources.json} is waited for if it has posted, since the next leader's may list
+ * it.
  *
  * <pre>
  * writer = next until hasEnded from skipped lastPost
@@ -116,7 +117,7 @@ final class ExactWriters extends WriterPolicy {
     List<String> silent = before(nowMs - Frontiers.SILENT_AFTER_MS);
     return new Waiting(
         Optional.of(
-                "these writers are silent or behind: %s. One with nothing to say must go on posting empty bodies with ?until=. To end one for good, post with &last=true; or take it out of sources.json and apply that, which leaves a gap"
+                "these writers are silent or behind: %s. One with nothing to say must go on posting empty bodies with ?until=. To end one that has sent everything, post with &last=true; or take it out of sources.json and apply that, which leaves a gap"
                     .formatted(String.join(", ", silent)))
             .filter(_ -> !silent.isEmpty()),
         silent.size());
@@ -124,6 +125,12 @@ final class ExactWriters extends WriterPolicy {
 
   @Override
   void begin(long lastServedMs, long nowMs) {
+    // One that has never posted may be running all the same, and be cut off.
+    listed.forEach(name -> writers.put(name, writer(name)));
+    names()
+        .filter(name -> !listed.contains(name) && writer(name).fromMs == 0)
+        .toList()
+        .forEach(name -> giveUp(name, nowMs));
     watchIfAllHaveJoined();
   }
 

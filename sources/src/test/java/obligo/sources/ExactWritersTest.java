@@ -103,7 +103,7 @@ class ExactWritersTest {
   @CsvSource(
       delimiter = '|',
       quoteCharacter = '"',
-      value = {ONE + "|1000", "'lateness': '0s', 'writers': ['a']|5000"})
+      value = {ONE + "|5100", "'lateness': '0s', 'writers': ['a']|5000"})
   void aWriterThatNeverBeganIsForgottenWithItsName(String members, long gapUntilMs) {
     var node = new TestNode(TWO);
     node.beginAt(1_000);
@@ -112,7 +112,8 @@ class ExactWritersTest {
     node.runUntil(20_000);
     node.post("a", 2, 20_000, "");
     node.runUntil(21_000);
-    assertThat(node.gaps()).hasSize((int) gapUntilMs / 100);
+    assertThat(node.startsOf(it -> it.end() == Batch.End.SEAL)).startsWith(gapUntilMs);
+    assertThat(node.gaps()).allMatch(it -> it < gapUntilMs);
     assertThat(node.sealedUntilMs()).isEqualTo(20_000);
   }
 
@@ -234,6 +235,24 @@ class ExactWritersTest {
     node.runUntil(9_000);
     assertThat(node.sealedUntilMs()).isEqualTo(9_000);
     assertThat(node.gaps()).hasSize(gaps).allMatch(it -> it >= 1_000 && it <= 2_000);
+  }
+
+  /** It may have run all the while, and been cut off. */
+  @ParameterizedTest
+  @ValueSource(strings = {ONE, TWO})
+  void soDoesOneThatHasNeverPosted(String first) {
+    var node = new TestNode(first);
+    node.post("a", 1, 0, "");
+    node.apply(TWO);
+    node.failOverFor(0);
+    node.post("a", 2, 2_000, "");
+    node.runUntil(2_000);
+    node.apply(ONE);
+    node.failOverFor(1_000);
+    node.post("a", 3, 9_000, "");
+    node.runUntil(9_000);
+    assertThat(node.sealedUntilMs()).isEqualTo(9_000);
+    assertThat(node.startsOf(it -> it.end() == Batch.End.SEAL)).startsWith(2_100L).hasSize(69);
   }
 
   @Test

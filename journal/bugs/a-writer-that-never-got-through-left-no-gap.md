@@ -1,0 +1,17 @@
+# An exact writer that never got through left no gap when it was taken out
+
+Found by a model that tested b7d53136.
+
+**How it showed.** A deploy added the writer `v2`, which started with its run file and served 20 payments, but could not reach the cluster. The operator rolled back, and took `v2` out of the list. All 20 paid sales were `broken`. If its link failed only after its first post, they were `undecided`.
+
+**Cause.** The fix of [H310](h310-a-writer-that-was-taken-out.md) gives up each saved writer that the new list lacks. A writer was saved only with its first post, so this one was simply forgotten, and the epochs that had waited for it were sealed. Before run files, the Python writer could not start without that post.
+
+**Fix.** A leader saves every listed writer as it begins, and gives up those that are no longer listed and have never posted. It does so after an edit of the machine's file too, which had the same effect. No format changed.
+
+`status` also offered `last=true` for any silent writer. That vouches for the silence, so it now says for which.
+
+**Test.** `ExactWritersTest.soDoesOneThatHasNeverPosted`. `aWriterThatNeverBeganIsForgottenWithItsName` had demanded the seal, and now demands the gap.
+
+**Cost.** To take out a name that was never used leaves a gap for the time that the node waited for it. One post with `seq=1` and `last=true` avoids that.
+
+**What is left.** The first list is saved with the first post of any writer. So a cluster with `--no-past` whose writers are all replaced before any has posted leaves no gap, unless a new one declares it.
