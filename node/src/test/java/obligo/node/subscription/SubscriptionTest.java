@@ -1,5 +1,7 @@
 package obligo.node.subscription;
 
+import obligo.model.Topology;
+import obligo.language.Rules;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -194,13 +196,16 @@ class SubscriptionTest {
     var block = new VerdictBlock.Builder();
     var namesEast = new Event(0, new long[] {2}, Event.NO_TEXTS);
     block.accept(0, 0, 9, 0, Verdict.BROKEN, new Evidence(namesEast, "no reply"));
+    Schema schema =
+        Rules.compile("event ask(of: node)", new Topology(List.of("a"), Map.of())).schema();
+    var first = new VerdictFrame.Version(1, 0, List.of("r"), schema);
     List<VerdictFrame> frames =
         List.of(
-            FIRST,
+            first,
             new VerdictFrame.Verdicts(0, 0, 1, block.build()),
             version(2, "r").withNodes(later));
     subscription.nameNodes(1, () -> List.of("a"));
-    subscription.add(partition(0), List.of(restored(List.of(FIRST), frames)), LONG);
+    subscription.add(partition(0), List.of(restored(List.of(first), frames)), LONG);
 
     assertThat(nodesNamedBeforeAVerdict()).as("the nodes that were named").isEqualTo(later);
   }

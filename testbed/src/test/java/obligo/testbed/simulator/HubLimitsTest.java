@@ -237,6 +237,22 @@ class HubLimitsTest {
   }
 
   @Test
+  void noneIsNamedThatOnlyWaitsForASilentGroup() {
+    SmallCluster cluster = withAGroup("always[0,2] not ack(k == r.k) at others");
+
+    Set<String> named = new HashSet<>();
+    for (int epoch = 0; epoch < 100; epoch++) {
+      long first = 100L * epoch;
+      cluster.seal(A, events(REQ, 100, i -> first + i));
+      cluster.tick();
+      named.addAll(cluster.monitor(A).status().costly().keySet());
+    }
+
+    assertThat(cluster.verdicts()).isZero();
+    assertThat(named).isEmpty();
+  }
+
+  @Test
   void aSlowHubDelaysNoRuleThatAsksNothingOfIt() {
     SmallCluster cluster =
         withAGroup(
