@@ -40,3 +40,4 @@ Two wrong guesses showed there.
 - Any event of an instance that has been folded, has over 16,384 facts, or would need over 1,024 moves.
 
 `explain` still counts a late event where it is saved. If that contradicts the log, it shows the logged verdict and the late events, and no steps.
+[A patch](bugs/k51-late-events-in-a-story.patch) has journals answer it with each late event in its own epoch, and passes the marked test in `LateAfterAChangeTest` (K51). It was not kept. Every question would read to the end of the journal, and a search that ran out of time would pass for one that found nothing. It also moves what monitors do not, and has no order for `before` and `after`.

@@ -27,3 +27,5 @@ With a reader at the leader itself, the longest delay was 5.5 s without this and
 **Cost.** Such a read begins a second or two late, takes a round trip for each 128 KiB or so, and stays on the detour until it ends. A leader keeps 64 of them, and further ones make each other begin again from their cursors.
 
 **Still open.** `find`, `explain`, the console's lists and `status` still need the leader's HTTP port, and say that it did not answer. `DeafLeaderTest.failuresAreListedToo` shows that, as **deaf-inquiries**.
+
+**An attempt.** In [a patch](k53-inquiries-by-a-detour.patch), an inquiry that no seat has answered goes to another replica, and over the copy link to the leader, which puts it to its own port. The marked test passed. It was not kept. Every inquiry of a leader that is merely paused would wait twice as long before it says so, and that is far the commoner fault. It also sends clients' tokens over the copy link, repeats the requests of a change of rules, and does nothing for `status`.

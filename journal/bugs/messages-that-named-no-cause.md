@@ -16,3 +16,9 @@ A model found most of these by following the manual at `67d68aa7`, as a payments
 The manual now also says which instances get no verdict after a restore, and how `backtest` orders equal times.
 
 **Cost.** `--since` can no longer name a later time of today without its date.
+
+## Checked again
+
+A model then tried these on real processes: the bad values, the types passed over, the file that ends early, `--since`, the alerter with another cluster's cursor, a writer that starts while the cluster is down, `up` with a source taken out, and `--revoke --keep`. It did not get a replica to wait at its gate.
+
+One was not mended. A complaint showed a bad text, but no bad number or truth value, such as 1.234 in a `decimal(2)`. It does now, as `MappingTest` checks. The run also showed that [`status` gave up too soon](status-gave-up-behind-silent-processes.md).

@@ -16,3 +16,8 @@ The log no longer overrules an owner. That served to put back one partition alon
 **Tests.** `NewNodesTest.aVerdictOfAnEarlierVersionShowsATriggerThatNamesIt`, `SubscriptionTest.anAddedNodeIsNamedBefore…` and `AbandoningTest.aVerdictThatIsOnItsWayToTheLogIsNotGivenUp`.
 
 **Cost.** `verdict-records` is at version 10. A few of an abandoned rule's verdicts can be `met` or `broken` just after `apply` has answered.
+
+## An attempt at `node N` (K63)
+
+A ledger is refused the name until its process has heard of the change, as a run on a cluster showed. So the fault lasts only from then until the partition hears too.
+[A patch](k63-wait-for-the-name.patch) holds such verdicts back until a version names the node, and passes `SubscriptionTest.soIsOneThatTheDeploymentFileLacksToo`. It was not kept: it decodes every block for every subscriber, and queues all partitions' frames without a bound meanwhile. To bound that would stop a subscriber's verdicts for the sake of a name. That test is marked.

@@ -42,3 +42,5 @@ That needs a log which has dropped no verdict of the epoch. No verdict comes bef
 **Cost.** The look at the pending set holds up the replica's next entry, for as long as it takes to read one epoch.
 
 **What stays `unknown`.** An instance whose verdict retention has deleted, or may have. The log is unsure of that for the oldest few per cent of what it keeps, for epochs from before level 9, and after `accept-loss`. Even there, a verdict that it still has is shown if the search reaches it in time.
+
+**K50.** The known issues went on listing the cases of "What is left" after the index had mended them. Only the last case remains, which `LogSearchTest.aMetVerdictIsFoundThoughOthersOfItsEpochAreDeleted` shows as **K50-rest**. No fix was built for that. To call such an instance met would be a guess, since its failure may have been deleted.

@@ -11,3 +11,5 @@ Found by a model that tested the clients at e2d2d397.
 **Tests.** `AnswersAgreeWithTheLogTest.theMetricsCountEachVerdictOnceThoughTheLeadMoves`.
 
 **What is left.** By reading: a deposed leader that is so far behind that it takes a snapshot loses what it had yet to count.
+
+**An attempt (K58).** A replica that installs a snapshot forgets which verdicts it proposed, as the marked `PartitionTest.aVerdictStaysItsLeadersOwn…` shows. [A patch](k58-remember-across-a-snapshot.patch) carries that over, and passes the test. It was not kept, since it saves only the verdicts that the replica had applied, and the counter reads those within a second anyway. The likely loss is of entries that a successor committed for it. Only the leaders' ids in the snapshot would tell those, which is a new format.

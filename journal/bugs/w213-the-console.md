@@ -29,6 +29,24 @@ So a cluster that nobody watches does no more work than before. A request reads 
 
 **Tests.** `LiveConsoleTest`, `ConsoleListsTest` and `ConsoleTest`, in Chromium, `LogSearchTest` and `SkippedVerdictsTest`.
 
-**What is left.** A verdict does not name the nodes that it asked, so a node's page cannot list the instances that failed for want of its events. Where no deadline says when a verdict came, its place in the list can be 10 s early, and earlier once its partition's replicas have restarted. The overview's feed orders what came before it was opened by the events' epochs.
+## K61: verdicts were dated in steps of 10 s
 
-`LogGrowthTest.aVerdictIsDatedToWithinTwoSeconds` shows the 10 s, as K61. Steps of a second would cover under three hours in the same memory, and "Last day" would then miss backlogs. Times in the log itself would mend all of it, and were not built.
+So one could be listed 10 s too early, or be left out of a period that had begun just before it. Steps of a second had been thought too dear, but the cost was in two trees of boxed numbers. Two arrays hold 100,000 steps in 1.6 MB, about what those took for 10,000, by estimate.
+
+**Tests.** `LogGrowthTest`, and `LiveConsoleTest.aPeriodHasAVerdict…` in Chromium. The first form of that passed without the fix, since its period began exactly on a step.
+
+**Cost.** Replicas agree less often on a verdict's rank. So if a failover comes between two pages of a list, the second can repeat or skip rows of a second or two.
+
+## K62: the counts of a long log took hours
+
+The page asks every 5 s, and each request counted for half a second. Once asked, the leader now goes on by itself: for five sixths of the time if it has processor time to spare, and else for a tenth.
+To have followers count all along was dropped on paper, since the first seat restarts and takes its lead back.
+
+**Test.** `SkippedVerdictsTest.aCountThatWasAskedForOnceGoesOnToItsEnd`. On real processes, once: after a restart with 26.5 million verdicts, the first request counted 12.8 million. One that came 4 s later was exact, and took 0.12 s.
+
+**Cost.** To open Rules after a restart takes most of a core at each leader until its log is read, even if the page is closed again.
+
+## What is left
+
+A verdict does not name the nodes that it asked, so a node's page cannot list the instances that failed for want of its events. Where no deadline says when a verdict came, its place in the list can be too early once its partition's replicas have restarted, as the marked `LogGrowthTest.soIsOneFromBeforeARestart` shows (K61-rest). The overview's feed orders what came before it was opened by the events' epochs.
+A day of a full-size partition still takes some minutes to count, by estimate. Times and counts in the log itself would mend both, and were not built.

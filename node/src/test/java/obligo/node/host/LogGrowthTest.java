@@ -3,6 +3,7 @@ package obligo.node.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.OptionalInt;
+import obligo.golden.KnownBug;
 import obligo.storage.ReplicaStatus;
 import obligo.storage.ReplicaStatus.Phase;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,14 @@ class LogGrowthTest {
     assertThat(growth.notLoggedBeforeMs(110_004)).contains(110_005_000L);
     assertThat(growth.firstLoggedSince(110_005_000)).isEqualTo(110_004);
     assertThat(growth.notLoggedBeforeMs(1000)).as("of the day before").isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "K61-rest", fails = "its time")
+  void soIsOneFromBeforeARestart() {
+    keepUp(LEADING, 100, 120);
+
+    assertThat(growth.notLoggedBeforeMs(90)).as("its time").isPresent();
   }
 
   @Test

@@ -1,7 +1,5 @@
 package obligo.node.subscription;
 
-import obligo.model.Topology;
-import obligo.language.Rules;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,9 +20,11 @@ import obligo.formats.VerdictBlock;
 import obligo.formats.VerdictFrame;
 import obligo.formats.VerdictQuery;
 import obligo.golden.KnownBug;
+import obligo.language.Rules;
 import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.model.Schema;
+import obligo.model.Topology;
 import obligo.model.Verdict;
 import obligo.node.Await;
 import org.junit.jupiter.api.AfterEach;
