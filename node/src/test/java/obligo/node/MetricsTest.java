@@ -63,11 +63,13 @@ class MetricsTest {
     long first = cluster.deployment().settings().timetable().firstEpoch();
     var epochs = LongStream.iterate(first, epoch -> epoch + 1).iterator();
     String hub = cluster.deployment().seats(cluster.deployment().layout().hubOf(1)).getFirst();
-    String batch = "{'node':'b','epoch':%d,'events':[{'type':'ask','id':1}]}";
     Await.until(
         "a verdict is timed in its tier",
         () -> {
-          var _ = cluster.postToLeader(batch.formatted(epochs.nextLong()));
+          var _ =
+              cluster.postToLeader(
+                  "{'node':'b','epoch':%d,'events':[{'type':'ask','id':1}]}"
+                      .formatted(epochs.nextLong()));
           String scrape = cluster.get(hub, "/metrics").body();
           return scrape.contains("\nobligo_tier_verdict_origin") && scrapes.add(scrape);
         });
