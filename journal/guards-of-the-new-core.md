@@ -77,4 +77,4 @@ Many changes later, a model took each of the 47 guards of the engine out again, 
 | `follow-versions` | The test's instance now takes the live path, and 200 s of seeds found nothing | The test also has a rule with steps |
 | `keep-for-local-store` | Its test passed without it, and 200 s of seeds found nothing | `anOwnerWithOneDiskKeepsItsPeersFromTrimmingWhatItHasStored` |
 
-All 47 are now caught, `no-match-twice` too, by `harsh` 2003. `fence-records` still compiles, but its run of the fault check was not repeated.
+All 47 are now caught, `no-match-twice` too, by `harsh` 2003. Without `fence-records`, the fault check's run `fence` still fails.
