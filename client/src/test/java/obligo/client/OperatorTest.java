@@ -51,7 +51,7 @@ class OperatorTest {
 
   private String behindEightSilentOnes(Function<Endpoints, String> ask) {
     List<StubProcess> paused =
-        Stream.generate(() -> new StubProcess(unused -> StubProcess.hang())).limit(8).toList();
+        Stream.generate(() -> new StubProcess(_ -> StubProcess.hang())).limit(8).toList();
     try {
       return ask.apply(
           endpoints(Stream.concat(paused.stream(), Stream.of(sound)).toArray(StubProcess[]::new)));
