@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.engine.late.Relocation;
@@ -51,6 +52,9 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
   /** A step takes as much heap as so many matches. */
   private static final int FACTS_A_STEP = 12;
 
+  /** While they are judged or added up, matches take so many times the heap that they do else. */
+  private static final double COPIES_OF_A_MATCH = 3.5;
+
   private final OwnerContext owner;
   private final int version;
   private final Plan plan;
@@ -81,6 +85,12 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
   private int open;
   private long triggerBytes;
   private long workOfAFailure;
+
+  /**
+   * Whether its only instance has outgrown the heap, and so asks nothing and is not judged. It
+   * waits for the store, a change of its rule, or a new monitor.
+   */
+  private boolean isOutgrown;
 
   /** No instance can be parked until this epoch is overdue. */
   private long firstWindowEnd = -1;
@@ -167,6 +177,26 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
       var _ = narrow(0);
     }
     return size() == 1;
+  }
+
+  /**
+   * For a batch that is about to take so many bytes, some of them for totals. No horizon bounds
+   * those of a {@code distinct}. Returns whether the instance has stopped, and so has given up its
+   * batches.
+   */
+  boolean stopsIfOutgrown(long bytes, LongSupplier ofTotals) {
+    if (size() > 1 || open == 0) {
+      return false;
+    }
+    // The store needs room too, if it takes the rule.
+    long room = owner.limits().judgementBytes() / (owner.durable().takesSoon(rows.rule[0]) ? 2 : 1);
+    if (COPIES_OF_A_MATCH * bytes > room && COPIES_OF_A_MATCH * ofTotals.getAsLong() > room) {
+      isOutgrown = true;
+      patient.set(0);
+      lookups.forgetAnswers(0);
+      woken.clear();
+    }
+    return isOutgrown;
   }
 
   private boolean narrow(int row) {
@@ -260,7 +290,7 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
   }
 
   void wake(int row) {
-    if (rows.isOpen(row) && !deferred.get(row)) {
+    if (rows.isOpen(row) && !deferred.get(row) && !isOutgrown) {
       if (woken.isEmpty()) {
         whenWoken.accept(this);
       }
@@ -280,7 +310,7 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
   /** Gives the rule of each patient instance that has not been answered through this epoch. */
   void forEachLateAtASettler(long epoch, Consumer<SlowLanes.Rule> visitor) {
     for (int row = patient.nextSetBit(0); row >= 0; row = patient.nextSetBit(row + 1)) {
-      if (lookups.awaitsAnyThrough(row, epoch)) {
+      if (isOutgrown || lookups.awaitsAnyThrough(row, epoch)) {
         visitor.accept(new SlowLanes.Rule(version, rows.rule[row].number()));
       }
     }
@@ -327,7 +357,7 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
     while (work < budget && !instances.isEmpty()) {
       int row = instances.dequeueInt();
       deferred.clear(row);
-      work += rows.isOpen(row) ? judgeAndCount(row, routes) : 0;
+      work += rows.isOpen(row) && !isOutgrown ? judgeAndCount(row, routes) : 0;
     }
     routes.send();
     return work;
@@ -419,7 +449,7 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
 
   Stream<String> oversleepers() {
     return IntStream.range(0, rows.size())
-        .filter(row -> rows.isOpen(row) && isAsleep(row) && isProved(row))
+        .filter(row -> rows.isOpen(row) && isAsleep(row) && !isOutgrown && isProved(row))
         .mapToObj(
             row ->
                 "an instance of %s in epoch %d is proved, but sleeps"

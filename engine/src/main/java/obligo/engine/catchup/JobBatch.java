@@ -17,6 +17,7 @@ import obligo.protocol.Answers;
 import obligo.protocol.Coverage;
 import obligo.protocol.Gap;
 import obligo.protocol.KeyDigest;
+import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
 import obligo.protocol.Question;
@@ -111,6 +112,11 @@ final class JobBatch implements Peers.Listener {
   public void answered(Answers answers) {
     Coverage before = asked.coverage();
     long bytes = kept.bytes();
+    Matches news = answers.matches();
+    if (!withTotals.isEmpty()
+        && job.stopsIfOutgrown(bytes + kept.bytesOf(news.size()), () -> bytesOfTotalsWith(news))) {
+      return;
+    }
     asked.answered(answers);
     if (kept.areWorthAddingUp(job.fewFacts())
         && kept.addUp(List.of(asked), (_, row) -> totalsOf(row))) {
@@ -136,6 +142,16 @@ final class JobBatch implements Peers.Listener {
       forEachReader(row, job::wake);
     }
     alarms.ring(before, answers.coverage(), job::ring);
+  }
+
+  private long bytesOfTotalsWith(Matches news) {
+    long had = withTotals.stream().mapToLong(row -> asked.matchesOf(row, Integer.MAX_VALUE)).sum();
+    return kept.bytesOf(
+        had
+            + IntStream.range(0, news.size())
+                .map(news::obligation)
+                .filter(withTotals::get)
+                .count());
   }
 
   /** Null if some reader of a row needs its matches one by one. */

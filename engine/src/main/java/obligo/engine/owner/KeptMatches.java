@@ -59,6 +59,11 @@ public final class KeptMatches {
     return rows.obligation(at);
   }
 
+  /** What so many of them take on average. */
+  public long bytesOf(long matches) {
+    return bytes() / Math.max(1, rows.size()) * matches;
+  }
+
   /** The heap that they take, by estimate. */
   public long bytes() {
     return (long) MATCH_BYTES * rows.size() + reportBytes;

@@ -147,6 +147,7 @@ public final class RunningTotals {
   /** The same matches in fewer rows. An obligation that has no totals keeps all of its own. */
   public static Matches addUp(Matches all, IntFunction<@Nullable RunningTotals> ofObligation) {
     var fewer = new Matches();
+    fewer.reserve(all.size()); // Different values stay as many, and may be much of the heap.
     Map<Run, Total> totals = new HashMap<>();
     for (int row : byEpoch(all)) {
       RunningTotals rules = ofObligation.apply(all.obligation(row));

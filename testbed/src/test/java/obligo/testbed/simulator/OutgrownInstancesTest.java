@@ -17,6 +17,7 @@ import obligo.engine.catchup.CatchUpLimits;
 import obligo.formats.Format;
 import obligo.golden.Golden;
 import obligo.golden.KnownBug;
+import obligo.model.Batch;
 import obligo.model.Verdict;
 import obligo.state.Keys;
 import obligo.state.Row;
@@ -89,6 +90,38 @@ class OutgrownInstancesTest {
     assertThat(run.verdicts).containsExactly(Verdict.UNDECIDED);
     assertThat(costly(run)).isEmpty();
     assertThat(spilled(run)).isEmpty();
+  }
+
+  /** Such an instance is never stored. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThatOnlyLooksBackWaitsToo(boolean isAbandoned) {
+    var run = clusterWith("distinct[-1d,0](ref of capture at b) == 60000");
+    for (; run.epoch < EPOCHS; run.epoch++) {
+      run.cluster.save(
+          A, Batch.sealed(run.epoch, events(AUTH, 0, run.epoch == EPOCHS - 1 ? 1 : 0)));
+      run.cluster.save(C, Batch.sealed(run.epoch, List.of()));
+    }
+    for (long epoch = 0; epoch < EPOCHS; epoch++) {
+      run.cluster.save(B, Batch.sealed(epoch, events(CAPTURE, 1_000 * epoch, 1_000 * (epoch + 1))));
+      run.cluster.runFor(20);
+    }
+    run.idle(100);
+    run.seal(A, events(LEG, 7, 8));
+    run.seal(B, events(AUTH, 7, 8));
+    run.idle(5);
+    assertThat(run.named).containsExactly("other 0 MET");
+    assertThat(costly(run)).containsOnlyKeys("r");
+
+    if (isAbandoned) {
+      run.change(OTHER, "r");
+    } else {
+      room = 100_000_000;
+      run.restart(A);
+    }
+    run.idle(100);
+    assertThat(run.verdicts).endsWith(isAbandoned ? Verdict.UNDECIDED : Verdict.MET).hasSize(2);
+    assertThat(costly(run)).isEmpty();
   }
 
   /** Nearly as many different values as fit come again and again. */
