@@ -200,7 +200,13 @@ public final class HubMonitor implements Monitor {
     lanes.open(producer.fencingToken());
     var recovered =
         new GlobalOwner(
-            context.layout(), self, plans, context.planCache(), producer.pending(), sessions);
+            context.layout(),
+            self,
+            plans,
+            context.planCache(),
+            producer.pending(),
+            sessions,
+            context.limits().judgementBytes());
     checkpoints.restore(recovered, late);
     return recovered;
   }

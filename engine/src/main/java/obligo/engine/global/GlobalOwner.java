@@ -65,7 +65,7 @@ public final class GlobalOwner {
   private final SequencedMap<Name, GlobalRule> rules = new LinkedHashMap<>();
 
   private final RuleQueue queue = new RuleQueue();
-  private final OutgrownRules outgrown = new OutgrownRules();
+  private final OutgrownRules outgrown;
   private @Nullable Declaration lastAsked;
   private LogsRoom logsRoom = LogsRoom.PLENTY;
   private boolean hasNews;
@@ -82,7 +82,9 @@ public final class GlobalOwner {
       Plans plans,
       PlanCache cache,
       PendingInstances pending,
-      Peers peers) {
+      Peers peers,
+      long judgementBytes) {
+    outgrown = new OutgrownRules(judgementBytes);
     this.layout = layout;
     this.self = self;
     this.plans = plans;

@@ -34,6 +34,8 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
   /** A row of a slot, in an array that is two thirds full. */
   private static final int FACT_BYTES = 60;
 
+  private static final int JUDGED_EVENT_BYTES = 240;
+
   private static final int LATE_EPOCHS = 32;
   private static final String RETIRED = "the rule was changed or removed";
 
@@ -75,6 +77,11 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
 
   /** What is left of the oldest instance that is open or still to come. */
   abstract Residual oldest();
+
+  /** It grows whenever the rule has got past some epoch for good. */
+  long position() {
+    return oldest().epoch();
+  }
 
   /** The epoch of the last instance that it can have. */
   abstract long newestEpoch();
@@ -184,6 +191,16 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
   /** The heap that its facts take, by estimate. */
   final long bytes() {
     return (long) FACT_BYTES * facts.size();
+  }
+
+  /** The same at the worst moment of a judgement, with the events that they report. */
+  final long bytesWhileJudged() {
+    long bytes = 0;
+    for (Lookup lookup : withSteps.lookups()) {
+      boolean hasEvents = lookup.query() instanceof Query.Events events && events.reportsEvents();
+      bytes += (long) facts.size(lookup.slot()) * (hasEvents ? JUDGED_EVENT_BYTES : 2 * FACT_BYTES);
+    }
+    return bytes;
   }
 
   /** Whether it has given every verdict that it can through this epoch, short of late nodes. */
@@ -302,7 +319,7 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
   }
 
   /** The first epoch that {@link #oldest} reads. */
-  private long firstRead() {
+  final long firstRead() {
     Residual oldest = oldest();
     return SlotUse.of(oldest.formula(), oldest.epoch(), oldest.epoch()).stream()
         .mapToLong(use -> Math.max(0, use.first()))

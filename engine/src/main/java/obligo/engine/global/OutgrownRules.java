@@ -8,6 +8,9 @@ import java.util.Map;
  * reading, gives the verdicts that it can, forgets its facts, and asks again from its oldest
  * instance. So a backlog is read in spans. If that instance has stayed open, its window does not
  * fit, and the rule waits for ever longer before it tries again.
+ *
+ * <p>So does a rule of {@code on start} that could not be judged in the heap. It has only one
+ * instance, and gets further by folding that.
  */
 final class OutgrownRules {
   /** So little fills no heap that a process can run in. */
@@ -16,24 +19,31 @@ final class OutgrownRules {
   private static final long FIRST_WAIT_MS = 1_000;
   private static final long LONGEST_WAIT_MS = 120_000;
 
-  /** How a rule's last span ended: with this oldest instance, and a wait that lasts until then. */
-  private record Span(long oldest, long waitMs, long untilMs) {}
+  /** How a rule's last span ended: at this position, and a wait that lasts until then. */
+  private record Span(long position, long waitMs, long untilMs) {}
 
   private final Map<GlobalRule, Span> spans = new HashMap<>();
+  private final long judgementBytes;
+
+  OutgrownRules(long judgementBytes) {
+    this.judgementBytes = judgementBytes;
+  }
 
   /** Call this after the rule has been judged. */
   void review(GlobalRule rule, long roomBytes, long nowMs) {
-    if (rule instanceof EpochRule && rule.bytes() > Math.max(roomBytes, LEAST_ROOM_BYTES)) {
+    if (rule instanceof StartRule start
+        ? start.outgrows(judgementBytes)
+        : rule.bytes() > Math.max(roomBytes, LEAST_ROOM_BYTES)) {
       rule.stopReading();
     }
     if (rule.hasStoppedReading() && !rule.hasNews()) {
-      long oldest = rule.oldest().epoch();
+      long position = rule.position();
       Span last = spans.get(rule);
       long waitMs =
-          last == null || last.oldest() < oldest
+          last == null || last.position() < position
               ? 0
               : Math.clamp(2 * last.waitMs(), FIRST_WAIT_MS, LONGEST_WAIT_MS);
-      spans.put(rule, new Span(oldest, waitMs, nowMs + waitMs));
+      spans.put(rule, new Span(position, waitMs, nowMs + waitMs));
       rule.forgetFacts();
       rule.wake();
     }
@@ -59,6 +69,6 @@ final class OutgrownRules {
   /** Whether the rule has had no room for its oldest instance, and has not got past that since. */
   boolean isStuck(GlobalRule rule) {
     Span last = spans.get(rule);
-    return last != null && last.waitMs() > 0 && last.oldest() == rule.oldest().epoch();
+    return last != null && last.waitMs() > 0 && last.position() == rule.position();
   }
 }

@@ -51,6 +51,20 @@ final class StartRule extends GlobalRule {
     factsAfterFolding = facts.size();
   }
 
+  /** Whether its facts need more than so many bytes, even once it is folded. */
+  boolean outgrows(long bytes) {
+    if (isDecided || hasNews() || bytesWhileJudged() <= bytes) {
+      return false;
+    }
+    fold();
+    return bytesWhileJudged() > bytes;
+  }
+
+  @Override
+  long position() {
+    return firstRead();
+  }
+
   @Override
   Residual oldest() {
     return residual;

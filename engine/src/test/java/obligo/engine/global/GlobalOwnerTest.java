@@ -45,7 +45,8 @@ class GlobalOwnerTest {
       var cache = new PlanCache(0, 0);
       pending = new PendingInstances(LAYOUT, HUB, book);
       owner =
-          new GlobalOwner(LAYOUT, HUB, new Plans(book, cache, (_, _) -> {}), cache, pending, this);
+          new GlobalOwner(
+              LAYOUT, HUB, new Plans(book, cache, (_, _) -> {}), cache, pending, this, 1 << 30);
       owner.declare(99, false, () -> true);
     }
 

@@ -132,6 +132,56 @@ class HubLimitsTest {
     assertThat(cluster.verdictsOf("wide", 11, 70)).hasSize(59).containsOnly(Verdict.MET);
   }
 
+  @Test
+  void aRuleOfOnStartThatOutgrowsTheHeapWaitsForALargerOne() {
+    var cluster =
+        new SmallCluster(
+            NODES,
+            """
+            rule wide on start expect distinct[0,60](n of ack at b) == 488000
+            rule other on epoch expect not req at a
+            """,
+            Budget.DEFAULT);
+    cluster.failOver(HUB, Budget.forHeap(32L * HEAP));
+    var random = new SplittableRandom(1);
+    for (int epoch = 0; epoch < 70; epoch++) {
+      endEpoch(cluster, List.of(), amounts(random, 8_000, 1));
+      if (epoch % 20 == 19) {
+        assertThat(hubBytes(cluster)).as("the hub's bytes").isLessThan(32L * HEAP);
+      }
+    }
+
+    assertThat(cluster.verdictsOf("other")).hasSizeGreaterThan(65).containsOnly(Verdict.MET);
+    assertThat(cluster.verdictsOf("wide")).isEmpty();
+    assertThat(cluster.monitor(HUB).status().costly()).containsOnlyKeys("wide");
+
+    cluster.failOver(HUB, Budget.DEFAULT);
+    cluster.idle(100, A, B, C);
+    assertThat(cluster.verdictsOf("wide")).containsExactly(Verdict.MET);
+  }
+
+  /** What it has read while c was silent is folded away a span at a time. */
+  @Test
+  void itsBacklogIsReadInSpans() {
+    var cluster =
+        new SmallCluster(
+            NODES,
+            "rule r on start expect always[0,60] distinct[0,1](n of ack at b) + count[0,1](req at c) == 16000",
+            Budget.DEFAULT);
+    cluster.failOver(HUB, Budget.forHeap(32L * HEAP));
+    var random = new SplittableRandom(1);
+    for (int epoch = 0; epoch < 62; epoch++) {
+      cluster.seal(B, amounts(random, 8_000, 1));
+      cluster.idle(1, A);
+    }
+
+    IntStream.range(0, 62).forEach(_ -> cluster.seal(C, List.of()));
+    cluster.idle(200, A, B, C);
+
+    assertThat(cluster.verdictsOf("r")).containsExactly(Verdict.MET);
+    assertThat(cluster.monitor(HUB).status().costly()).isEmpty();
+  }
+
   /** Each window fits, but not all that the rule reads while c is silent. */
   @Test
   void aGlobalRulesBacklogIsReadInSpans() {
