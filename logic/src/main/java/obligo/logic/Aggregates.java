@@ -62,7 +62,10 @@ final class Aggregates {
     }
     return switch (summary) {
       case SUM -> field.declared().nonNegative() ? NumberRange.atLeast(value) : NumberRange.ANY;
-      case MIN -> NumberRange.atMost(value);
+      case MIN ->
+          field.declared().nonNegative()
+              ? NumberRange.between(BigDecimal.ZERO, value)
+              : NumberRange.atMost(value);
       case MAX, DISTINCT -> NumberRange.atLeast(value);
     };
   }

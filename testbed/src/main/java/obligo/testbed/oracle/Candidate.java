@@ -59,7 +59,10 @@ record Candidate(Occurrence occurrence, long certainty) {
   private static Bounds widen(Value.FieldSummary summary, Bounds soFar) {
     return switch (summary.summary()) {
       case MAX, DISTINCT -> soFar.orMore();
-      case MIN -> soFar.orLess();
+      case MIN ->
+          summary.field().declared().nonNegative()
+              ? new Bounds(BigDecimal.ZERO, soFar.most())
+              : soFar.orLess();
       case SUM ->
           summary.field().declared().nonNegative() ? soFar.orMore() : soFar.orMore().orLess();
     };

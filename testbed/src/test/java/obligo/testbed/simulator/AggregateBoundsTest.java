@@ -7,7 +7,6 @@ import static obligo.testbed.simulator.StoringCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Verdict;
 import org.junit.jupiter.api.Test;
@@ -22,7 +21,6 @@ class AggregateBoundsTest {
   }
 
   @Test
-  @KnownBug(value = "least-of-a-gap", fails = "actual: .UNDECIDED. to")
   void norIsTheLeast() {
     assertThat(verdictsBesideAGap("min")).containsExactly(Verdict.MET);
   }
