@@ -104,6 +104,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [The new core's bytes and messages at full size](bytes-at-full-size.md)
 - [What the old core's tests found in hubs and settlers](heaps-of-hubs-and-settlers.md)
 - [One account of the heap](one-account-of-the-heap.md)
+- [An instance that outgrows the heap](an-instance-that-outgrows-the-heap.md)
 - [Rounds and codes for the new core's frames](frames-of-the-new-core.md)
 - [Flat codecs for the new core](flat-codecs-of-the-new-core.md)
 - [Short keys in the new core](short-keys-in-the-new-core.md)

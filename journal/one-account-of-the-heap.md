@@ -29,6 +29,7 @@ A process with both kinds of replica divides its monitors' rooms by its seats.
 
 These are limits, and each part counts its own bytes by estimate. The sum also lacks:
 
+- [the judgement of one large instance](an-instance-that-outgrows-the-heap.md#the-room), which borrows the other shares;
 - the buffers of a session, up to about 4 MiB for each peer that does not read;
 - the caches of keys of lanes that a hub used before its last two layouts, at up to 2.5% for each layout;
 - the copies of a state's keys while all of a process's seats write or read a checkpoint at once.
@@ -41,7 +42,7 @@ A rule whose facts exceed the whole room now stops reading, gives what verdicts 
 
 To ask only up to a horizon would waste no reading. But a reader that is complete up to its horizon looks complete, and a retired rule's instances end `undecided` on that sign. Stopping needs no such care, but for one thing: a stopped rule must not take its batch's later coverage, nor be written to a checkpoint.
 
-**The cost.** A rule that needed between a quarter and about two thirds of the heap used to run, and now waits. That quarter is divided among the partitions that the process leads. It holds journals back meanwhile. A rule of `on start` has no such bound yet.
+**The cost.** A rule that needed between a quarter and about two thirds of the heap used to run, and now waits. That quarter is divided among the partitions that the process leads. It holds journals back meanwhile. A rule of `on start` [may take more](an-instance-that-outgrows-the-heap.md).
 
 ## Matches for an owner that does not read
 

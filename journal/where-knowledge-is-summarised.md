@@ -73,6 +73,8 @@ No further way to a false verdict was found then. The simulator later showed one
 | `Deadlines`, `Judge.setDeadlines` | Wake-ups | A mistake would delay. A close or a change of rules reviews all rows, and so does a gap unless `RowSummary` says that it can bring no verdict forward. |
 | `HeardGaps`, `RowSummary` | Old gaps | Only those before the first epoch that any stored row reads. A later row is told all its gaps with its first answer. |
 | `WaitingMatches` | Matches beyond a horizon | Those epochs are unanswered, which is safe for all forms. The journals keep what their steps will read. It withholds no verdict only for the forms of `AwaitedNode`, and while that node is behind, so nothing else waits. |
+| `SpilledMatches` | Matches that would outgrow the heap | Their slot is unanswered from the first such epoch on, for the instance and all its steps, and the instance counts as folded. |
+| `ToldPast` | Epochs that an earlier search of the same row has told | Only through the least epoch that all nodes had answered for. Their gaps are kept for the answer that includes the row. |
 | `Differences`, `RepeatFilter` | Values that a key had already | A node leaves out only a value that it knew in the epoch before. An owner leaves out only the row's own last value. |
 | `BusyKeys` | Obligations of decided instances | They are released only once the log has their verdicts. |
 | `StoredFolding` | Spent matches | Read only through the residual. With no deadline, the epochs from the trigger's on stay apart. |

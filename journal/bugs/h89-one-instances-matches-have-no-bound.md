@@ -46,12 +46,17 @@ The same case now gives `broken`. In `WaitingStepsTest`, nine cases fail without
 - To wait for a silent node in a rule of any form would save more processes. But a later match that breaks the rule by itself, or at another node, would then wait for that node too.
 - To judge some steps at a time and leave the others in the store is the cure. A row lists all its matches and steps, and a fold takes all earlier epochs as known. So it needs a row for each span, which is a new format, and a fold that can skip a span. It was not built.
 
+## A distinct, a look-back, and steps that cannot wait
+
+A `distinct` keeps each different value. Any look-back but a total was first answered in one piece. And only the steps above waited. A model ended real processes with each of the three.
+
+[An instance that would outgrow the heap now waits](../an-instance-that-outgrows-the-heap.md), and a settler sends its past in spans. `OutgrownInstancesTest` and `LargeRowsTest` show it.
+
 ## Still open
 
-- **H89-distinct.** A `distinct` keeps each different value of its window. Ten times the values made a row eleven times as large.
-- **H89-look-back.** Any other look-back of a stored instance is first answered in one piece: that of a group, of a window that slides or goes on after the trigger, or with steps. Ten times the past made the largest packet eleven times as large.
-- **H89-steps.** Each judgement reads all open steps, and only those above wait. A horizon also divides no epoch, and bounds no steps that other steps call for.
+- **H89-pairs.** A step whose key comes from two bound events is called for by each pair of matches, and the weight of a match allows for one step. `OutgrownInstancesTest.stepsThatPairsOfMatchesCallForKeepToTheRoomToo` is expected to fail.
+- The room is that of one instance, and borrows the other shares. So several such instances at once, at two nodes of one process or before they are stored, can fill the heap. So can one beside shares that are full, or in a smaller heap than it grew in.
+- Nothing weighs the first answers of a new step, which are asked at once in the heap, nor the steps of one huge epoch before their instance is stored, nor texts of over 2,048 characters.
+- A settler answers in one piece for the epochs that it has not filed yet, which are usually those of the last 30 s or so. A key with millions of events there can fill either heap.
 
-A horizon is no cure for these: the later values of a `distinct` are just those that decide it.
-
-`LargeRowsTest` and `WaitingStepsTest.stepsThatCannotWaitKeepToTheirRoomToo` are expected to fail. They show the growth in the simulator, and not the end of a process. A way round: a larger heap, a shorter window, or a rule that each of those events triggers by itself.
+All but the first and the last are by reading.
