@@ -7,7 +7,10 @@ import static obligo.testbed.simulator.StoringCluster.CAPTURE;
 import static obligo.testbed.simulator.StoringCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongConsumer;
 import obligo.model.Batch;
 import obligo.model.Verdict;
@@ -20,7 +23,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LargeRowsTest {
   private static final int AN_EPOCH = 1_000;
 
-  private int largestPacket;
+  /**
+   * What the settler has sent the owner in each millisecond, since a large answer is many packets.
+   */
+  private final Map<Long, Integer> bytesByMs = new HashMap<>();
 
   @Test
   void tenTimesThePastOfAWindowThatGoesOnComesInNoLargerPieces() {
@@ -55,9 +61,9 @@ class LargeRowsTest {
 
   private int firstAnswerWith(int epochs) {
     var run = afterAPastOf(epochs, "distinct[-1d,1d](ref of capture at b) < 1000000");
-    largestPacket = 0;
+    bytesByMs.clear();
     run.idle(100);
-    return largestPacket;
+    return Collections.max(bytesByMs.values());
   }
 
   private StoringCluster afterAPastOf(int epochs, String formula) {
@@ -76,7 +82,7 @@ class LargeRowsTest {
       @Override
       public void carry(Address from, Address to, byte[] packet, LongConsumer arriveAfterMs) {
         if (from.participant() == B && to.participant() == A) {
-          largestPacket = Math.max(largestPacket, packet.length);
+          bytesByMs.merge(time.nowMs(), packet.length, Integer::sum);
         }
         super.carry(from, to, packet, arriveAfterMs);
       }

@@ -128,7 +128,7 @@ class OutgrownInstancesTest {
   @Test
   void valuesThatRepeatNeedNoRoom() {
     var run = started("distinct[0,200](ref of capture at b) == 1700");
-    for (int epoch = 0; epoch < 2 * EPOCHS; epoch++) {
+    for (long epoch = 0; epoch < 2 * EPOCHS; epoch++) {
       run.seal(B, events(CAPTURE, epoch % 17 * AN_EPOCH, (epoch % 17 + 1) * AN_EPOCH));
     }
     run.idle(30);
