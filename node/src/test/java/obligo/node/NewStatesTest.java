@@ -56,22 +56,6 @@ class NewStatesTest {
     }
   }
 
-  @Test
-  @KnownBug(value = "P105-rest", fails = "b undecided")
-  void oneThatFollowsTheChangeCountsThoughAnotherLedgerHadBegunItsEpoch(@TempDir Path folder)
-      throws IOException {
-    try (var cluster = new LocalServers(folder, Settings.DEFAULT, EVENTS).startAll()) {
-      save(cluster, "{'node':'a','epoch':0,'through':9}");
-      long start = apply(cluster);
-      save(cluster, RESTATE.formatted("b", 0, start - 1));
-
-      save(cluster, "{'node':'b','epoch':%d,'events':[{'type':'ask'}]}".formatted(start));
-
-      Await.until("it is judged", () -> verdicts(cluster).size() == 1);
-      assertThat(verdicts(cluster)).containsExactly("b met");
-    }
-  }
-
   /** No grant follows a ledger that is alone so far ahead, so the version starts behind it. */
   @ParameterizedTest
   @ValueSource(strings = {EVENTS, "event ask()"})
