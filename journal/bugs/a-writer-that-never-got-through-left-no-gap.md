@@ -12,6 +12,6 @@ Found by a model that tested b7d53136.
 
 **Test.** `ExactWritersTest.soDoesOneThatHasNeverPosted`. `aWriterThatNeverBeganIsForgottenWithItsName` had demanded the seal, and now demands the gap.
 
-**Cost.** To take out a name that was never used leaves a gap for the time that the node waited for it. One post with `seq=1` and `last=true` avoids that.
+**Cost.** To take out a name that was never used leaves a gap for the time that the node waited for it. One post with `seq=1`, `last=true` and an `until` in the far past avoids that, and is the word that it never ran.
 
 **What is left.** The first list is saved with the first post of any writer. So a cluster with `--no-past` whose writers are all replaced before any has posted leaves no gap, unless a new one declares it.
