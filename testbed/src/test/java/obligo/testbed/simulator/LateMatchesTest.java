@@ -121,7 +121,7 @@ class LateMatchesTest {
   }
 
   @Test
-  @KnownBug(value = "late-event", fails = "[BROKEN]")
+  @KnownBug(value = "late-event", fails = "actual: .BROKEN. to")
   void aVerdictThatCameBeforeALateEventHasIt() {
     StoringCluster nodes = cluster("eventually[0,50] capture(id == x.id) at b");
     nodes.seal(A, events(AUTH, 1, 2));
@@ -240,7 +240,7 @@ class LateMatchesTest {
 
   /** It happened in epoch 25, inside its window, and is saved in epoch 60. */
   @Test
-  @KnownBug(value = "unmoved-step", fails = "[UNDECIDED]")
+  @KnownBug(value = "unmoved-step", fails = "actual: .UNDECIDED. to")
   void aLateStepIsMovedToItsOwnEpoch() {
     StoringCluster nodes =
         cluster(

@@ -173,7 +173,7 @@ class LateTriggersTest {
   }
 
   @Test
-  @KnownBug(value = "late-trigger-undecided", fails = "[UNDECIDED]")
+  @KnownBug(value = "late-trigger-undecided", fails = "actual: .UNDECIDED. to")
   void aRuleThatWasRemovedMeanwhileStillReadsOtherEvents() {
     var nodes = new StoringCluster("rule r on x: auth at a expect next capture(id == x.id) at b");
     nodes.change("rule other on x: leg at a expect x.id <= 100");
@@ -187,7 +187,7 @@ class LateTriggersTest {
    * By arrival it happened in one of the epochs 20 to 30, and each has the capture in its window.
    */
   @Test
-  @KnownBug(value = "late-trigger-undecided", fails = "[UNDECIDED]")
+  @KnownBug(value = "late-trigger-undecided", fails = "actual: .UNDECIDED. to")
   void aRangeOfTimesThatAllGiveOneVerdictGivesThat() {
     StoringCluster nodes = LateMatchesTest.cluster("eventually[0,100] capture(id == x.id) at b");
     nodes.idle(30);

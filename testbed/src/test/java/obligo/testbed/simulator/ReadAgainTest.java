@@ -139,7 +139,7 @@ class ReadAgainTest {
   }
 
   @Test
-  @KnownBug(value = "possible-repeat", fails = "[UNDECIDED]")
+  @KnownBug(value = "possible-repeat", fails = "actual: .UNDECIDED. to")
   void aRuleOfAHubCountsThoseThatNobodyHadHeardOf() {
     var nodes = cluster("rule r on start expect count[0,100](capture at b) <= 1", NEVER);
     var atB = List.of(again(40, BACK_AT, capture(1, 1)), again(41, BACK_AT, capture(2, 1)));
