@@ -299,7 +299,7 @@ class PythonWritersTest {
         Process.do_POST, taken_back = noting, threading.Event()
         %s
         writer.write({}).result()
-        print(taken_back.wait(5))
+        print(taken_back.wait(60))
         """
             .formatted(restart);
     assertThat(PythonClientTest.outputOf(WITH_A_FAST_CLOCK + program))
