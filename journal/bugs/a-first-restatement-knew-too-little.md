@@ -1,6 +1,6 @@
 # A `WallClockLedger`'s first restatement leaves an added state unknown
 
-**Found by** the tester atk-last, on real processes at 266467d7. c0e0b436 does not have it. **Fixed.**
+**Found by** a model, on real processes at 266467d7. c0e0b436 does not have it. **Fixed.**
 
 **How it showed.** A ledger is opened, one change declares `up` and `down`, and a second adds their state. The service restates by the manual's recipe, and first calls `event("up")` while it reads its states. The key that is off is then `undecided` where it should be `broken`, and `needsRestate()` is false. A second restatement covers it. That happened in both of two runs. It does not if `event` is called before `beginRestatement`.
 

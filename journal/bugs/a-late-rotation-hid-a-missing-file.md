@@ -1,6 +1,6 @@
 # A late rotation hid a missing file from `backtest`
 
-**Found by** the tester t-record, a model, by reading [the fix that reads names as times](backtest-took-a-missing-file-for-empty.md), and shown with `backtest` at b7d53136.
+**Found by** a model, by reading [the fix that reads names as times](backtest-took-a-missing-file-for-empty.md), and shown with `backtest` at b7d53136.
 
 **How it showed.** An hourly log had files for 10:00 and 12:00, and the first had a record at 11:00:01. A sale at 11:30 was `broken`, though the file that could show its payment was missing. With that record at 10:59:59 it was `undecided`. The same happened if the newer file had no date.
 

@@ -1,6 +1,6 @@
 # A new leader fills the last MiB of a follower's disk
 
-**Found by** the tester atk-last, on real processes at 266467d7. c0e0b436 has it too. **Fixed.**
+**Found by** a model, on real processes at 266467d7. c0e0b436 has it too. **Fixed.**
 
 **How it showed.** Under a burst of broken verdicts, one follower of a partition had 8 to 12 MiB free, and was rightly sent no entries. The leader was killed. Within 4 s that follower had nothing free, and its replica stopped until room was made. That happened in all three runs. No verdict was lost or repeated.
 

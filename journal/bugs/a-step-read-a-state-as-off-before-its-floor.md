@@ -1,6 +1,6 @@
 # A stored step read a state as off before its floor
 
-**Found by** the tester t-record, a model, by reading `StepOrder`, and shown on real processes at b7d53136. The late trigger was shown on 0.3.0 too.
+**Found by** a model, by reading `StepOrder`, and shown on real processes at b7d53136. The late trigger was shown on 0.3.0 too.
 
 **How it showed.** A key was on throughout, no process failed, and its instances were `broken`. Each rule had a long `every` whose body read a state by a field of the bound event.
 

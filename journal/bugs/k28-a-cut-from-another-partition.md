@@ -21,11 +21,11 @@
 
 **Tests.** `AcceptedLossTest.noEpochIsJudgedTwiceIfOnlyAnotherPartitionKnowsHowFarTheNodesHadCome` failed before. `anotherPartitionMovesNoCutWhileTheJournalsAreSound` guards the cost.
 
-**On real processes,** the tester atk-last lost the control log, one partition and all journals at epoch 200, and sent everything again. The cut was 250, and nothing was logged twice. Losing the control log under running ledgers, alone or with a partition, repeated nothing either.
+**On real processes,** a model lost the control log, one partition and all journals at epoch 200, and sent everything again. The cut was 250, and nothing was logged twice. Losing the control log under running ledgers, alone or with a partition, repeated nothing either.
 
 ## The cost could buy nothing (needless-cut)
 
-With only the journal of the other partition's node lost, which was 300 epochs ahead, the cut was 550 where c0e0b436 took 200 and repeated nothing. So two nodes with sound journals got no verdicts for 350 epochs that they sent after `accept-loss`. The tester atk-last found that.
+With only the journal of the other partition's node lost, which was 300 epochs ahead, the cut was 550 where c0e0b436 took 200 and repeated nothing. So two nodes with sound journals got no verdicts for 350 epochs that they sent after `accept-loss`. A model found that.
 
 **Why the disks cannot tell.** Let the lost partition's nodes say 200, and another partition have logged 500. Either those journals are sound, or they had come to 500 too and were put back from a copy. The disks are the same in both runs, and a cut of 200 judges 300 epochs twice in the second.
 
