@@ -27,3 +27,9 @@ dropped = [instance for instance, o, received in heard
 ```
 
 A rule that lost a verdict by being late must then still have been named. Only instances that no monitor could have decided yet are left out. With that change, the same record keeps every promise.
+
+## The outcome
+
+A model that had not written that proposal met the same failure at `b7d53136`, with seed 595178: none was late, and 2,844 were abandoned before they were due. It agreed, and the check now has that line.
+
+That run also showed that the check of reasons searched the key's 30,000 events again for each thing that a reason says. It had not ended after 25 minutes. Instances with the same question now share its answer, and the whole check takes 10 s.

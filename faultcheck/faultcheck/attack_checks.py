@@ -54,7 +54,7 @@ def check_costly(record, removal, owed, first_heard, violations):
     rule, named = removal["rule"], named_costly([entry["status"] for entry in record.read("statuses")])
     heard = [(instance, o, first_heard.get(instance)) for instance, o in owed.items() if instance.rule == rule]
     late = [instance for instance, o, received in heard if min(received.at if received else inf, removal["at"]) - o.due_at > COSTLY_S]
-    dropped = [instance for instance, o, received in heard if received and received.verdict != o.allowed[0]]
+    dropped = [instance for instance, o, received in heard if received and received.verdict != o.allowed[0] and o.due_at < removal["at"]]
     if rule not in named and (late or dropped):
         violations.add("costly-rules-are-named", f"the status never named {rule}, though {len(late)} were late and {len(dropped)} given up")
     if innocent := named & {"canary", "neighbour"}:

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 
 from .oracle import reigns
-from .reasons import Read, Witness, reads
+from .reasons import Read, Values, Witness, reads
 from .record import Record
 from .rules import Business
 from .trace import EpochView, Instance, Trace
@@ -33,10 +33,11 @@ def false_reasons(business: Business, record: Record, trace: Trace) -> Iterator[
     heard, view = heard_reasons(record), EpochView(trace)
     for rule, start, end in reigns(record, business):
         read: list[Read] = []
+        values = Values(view)
         with suppress(LookupError):
             read = list(reads(rule.formula))
         for instance, trigger in trace.instances(rule, start) if read else ():
             if start <= instance.epoch < end and instance in heard:
-                witness = Witness(view, read, instance.epoch, trigger)
+                witness = Witness(values, read, instance.epoch, trigger)
                 for part in witness.false_parts(heard[instance]):
                     yield f"{instance}: '{part}' is false, in '{heard[instance]}'"

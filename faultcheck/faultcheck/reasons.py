@@ -2,7 +2,7 @@
 from __future__ import annotations
 
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from math import inf
 from typing import NamedTuple
 
@@ -48,11 +48,29 @@ def reads(formula: object, first: float = 0, last: float = 0) -> Iterator[Read]:
         raise LookupError(formula)
 
 
+Value = Callable[[int], tuple[float, float]]
+
+
+class Values:
+    """Atoms' values by epoch. The instances of a busy key share them, since each takes long."""
+
+    def __init__(self, view: View) -> None:
+        self.view = view
+        self._bound: dict[tuple[object, ...], Value] = {}
+
+    def of(self, atom: Atom, node: str, trigger: Event | None) -> Value:
+        question = (atom, node, *atom.tests_for(trigger))
+        if question not in self._bound:
+            self._bound[question] = atom.bind_node(self.view, node, trigger)
+        return self._bound[question]
+
+
 class Witness:
     """Knows what one instance could have seen."""
 
-    def __init__(self, view: View, read: list[Read], epoch: int, trigger: Event | None) -> None:
-        self._view, self._reads, self._epoch, self._trigger = view, read, epoch, trigger
+    def __init__(self, values: Values, read: list[Read], epoch: int, trigger: Event | None) -> None:
+        self._values, self._view = values, values.view
+        self._reads, self._epoch, self._trigger = read, epoch, trigger
 
     def false_parts(self, reason: str) -> list[str]:
         return [part for part in reason.split("; ") if self._denies(part)]
@@ -91,14 +109,13 @@ class Witness:
         return range(start, end + 1)
 
     def _occurs(self, read: Read, first: float, last: float) -> bool:
-        value = read.atom.bind(self._view, self._trigger)
+        values = [self._values.of(read.atom, at, self._trigger) for at in self._nodes(read, None)]
         epochs = self._epochs(max(first, read.first), min(last, read.last))
-        return any(truth(value(epoch)) for epoch in epochs)
+        return any(truth(value(epoch)) for value in values for epoch in epochs)
 
     def _shows(self, name: str, at: str | None, offset: int, claimed: bool | None) -> bool:
         return any(
-            truth(read.atom.bind_node(self._view, node, self._trigger)(self._epoch + offset))
-            is claimed
+            truth(self._values.of(read.atom, node, self._trigger)(self._epoch + offset)) is claimed
             for read in self._named(name)
             for node in self._nodes(read, at)
         )
