@@ -10,7 +10,9 @@ Suspected by a model that tested [run files](../a-clean-stop.md), and reproduced
 
 To write the mark into the run file was weighed. A start and a stop each read that and then overwrite it, so a mark between the two would be lost.
 
-**Tests.** `PythonWritersTest.aRecordThatTheOldProcessRefusesIsAGapInTheNextRun` and `WallClockLedgerTest.evenIfTheNextRunHasBegun`.
+**The first fix in Java made a gap of too little.** It took the mark as it ended an epoch, which is during the next, and made only the ended one a gap. Another model paused the new process for 80 ms over an epoch's end, and had the old one refuse a payment meanwhile. Ten of ten sales were `broken`, and none with no pause. The gap now lasts through the epoch in which the mark is seen, as it did in Python, and all ten are `undecided`.
+
+**Tests.** `PythonWritersTest.aRecordThatTheOldProcessRefusesIsAGapInTheNextRun` and `WallClockLedgerTest.evenIfTheNextRunHasBegun` with the next.
 
 **Cost.** One look-up of a file for each post or seal. The run file's folder must be writable.
 

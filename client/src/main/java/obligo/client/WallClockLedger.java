@@ -528,12 +528,10 @@ public final class WallClockLedger implements AutoCloseable {
     long present = epochAt(now);
     long due = epochAt(now.minus(heldBack));
     long open = ledger.position().epoch();
-    if (present > latestSeen + 1) {
+    // An earlier run may have lost an event at any time up to this look at its mark.
+    if (present > latestSeen + 1 || (due > open && runFile.takeLoss())) {
       missUntil(present);
     } else if (due > open) {
-      if (runFile.takeLoss()) {
-        missUntil(open);
-      }
       Batch.End end = missedPart ? Batch.End.GAP : Batch.End.SEAL;
       send(end);
       if (due > open + 1) {

@@ -121,9 +121,22 @@ class WallClockLedgerTest {
       assertThatThrownBy(() -> recordAt(stopped, 160)).isInstanceOf(Unavailable.class);
       tickAt(ledger, 200);
       tickAt(ledger, 300);
+      tickAt(ledger, 400);
     }
     assertThat(saved())
-        .containsExactly("0 MORE [50]", "0 SEAL []", "1 GAP []", "2 SEAL []", "3 GAP []");
+        .containsExactly(
+            "0 MORE [50]", "0 SEAL []", "1 GAP []", "2 GAP []", "3 SEAL []", "4 GAP []");
+  }
+
+  @Test
+  void andHasYetToSealTheEpochBefore(@TempDir Path folder) {
+    WallClockLedger stopped = stopAfterAnEventAt50(folder);
+    try (WallClockLedger ledger = resumeAt(150, folder)) {
+      assertThatThrownBy(() -> recordAt(stopped, 210)).isInstanceOf(Unavailable.class);
+      tickAt(ledger, 220);
+      tickAt(ledger, 300);
+    }
+    assertThat(saved()).contains("2 GAP []");
   }
 
   @Test
