@@ -15,6 +15,7 @@ Found by a model that [attacked the signs of loss](../attacking-late-matches-and
 | A record of the same time with another id or type | It is another event |
 | The same id where that is one pointer | Different events may share it, and only the fields tell them apart. They are what was bad |
 | A second bad line, a good record, or a part that was not read | The returned record says nothing of them |
+| Further members on its line, with no `{` | They may be what is left of another record. The first fix missed this, and a model got a false `broken` from it on real processes |
 | A line that is cut short, or has two ids | The 7 that was read may have been 73 |
 
 **Tests.** `DoubtsTest.unlessARecordOfItsTypeAndTimeHasAnIdThatNoOtherEventHas` fails without the fix, and the two after it have the runs above. `RefusedPostsTest.aLoneBadRecordLeavesNoGapOnceOneWithItsIdIsSaved` shows it over HTTP.

@@ -104,6 +104,8 @@ public final class RecordJson {
         // In a list, further records follow on the same line.
         if (body[from] == '{') {
           post.addUnreadPart();
+        } else if (body[from] == ':') {
+          post.addMoreOfTheBadLine();
         }
       }
       from++;

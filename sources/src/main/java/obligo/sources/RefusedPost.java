@@ -167,6 +167,11 @@ public final class RefusedPost {
     badAtTheEnd = Span.NONE;
   }
 
+  /** Further members follow on that line, which may be what is left of another record. */
+  void addMoreOfTheBadLine() {
+    markOfTheBadLine = 0;
+  }
+
   /** It held more, which may be of any time. */
   void addUnreadPart() {
     ids = null;

@@ -116,6 +116,7 @@ class DoubtsTest {
         "{'type': 'sale', 'n': 'x', 'uid': 7, 'ts': T}\n{'type': 'sale', 'n': 2, 'uid': 8, 'ts': T}",
         "[{'type': 'sale', 'n': 'x', 'uid': 7, 'ts': T}, {'type': 'sale', 'n': 2, 'uid': 8, 'ts': T}]",
         "{'type': 'sale', 'n': 'x', 'uid': 7, 'ts': T}\nnot json",
+        "{'type': 'sale', 'n': 'x', 'uid': 7, 'ts': T}'type': 'sale', 'n': 2, 'uid': 8, 'ts': T}",
         "{'type': 'sale', 'n': 'x', 'uid': 7, 'uid': 8, 'ts': T}",
         "{'type': 'sale', 'n': 'x', 'ts': T, 'uid': 7",
         "{'type': 'sale', 'uid': 7, 'ts': T, 'n': {'type': 'sale', 'n': 2, 'uid': 8, 'ts': T}"
