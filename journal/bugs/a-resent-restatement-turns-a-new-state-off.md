@@ -48,7 +48,7 @@ One that a build of level 14 saved before this fix is read by the new rule, so a
 
 **Fix.** Where epochs are times of day, the epoch says when a restatement was written. So restatements count only from the clock's epoch at the `apply`, as they did with sources. `NewStatesTest.norDoesOneThatALedgerStillHadToSendIfEpochsAreTimesOfDay` shows it.
 
-**Cost.** While ledgers send history into such a cluster, no restatement of that history covers a state that is added meanwhile. Its events still count.
+**Cost.** While ledgers send history into such a cluster, no restatement of that history covers a state that is added meanwhile. Its events still count. A ledger that always runs behind the clock must wait for the printed epoch too: on real processes, one that was 20 s behind and restated at once got `undecided`, where 0.3.0 gave `broken`. The changelog has the upgrade step.
 
 ## What is left
 
