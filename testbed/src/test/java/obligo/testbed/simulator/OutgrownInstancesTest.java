@@ -12,12 +12,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import obligo.engine.catchup.CatchUpLimits;
 import obligo.formats.Format;
 import obligo.golden.Golden;
 import obligo.golden.KnownBug;
 import obligo.model.Batch;
+import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.state.Keys;
 import obligo.state.Row;
@@ -132,6 +134,21 @@ class OutgrownInstancesTest {
       run.seal(B, events(CAPTURE, epoch % 17 * AN_EPOCH, (epoch % 17 + 1) * AN_EPOCH));
     }
     run.idle(30);
+
+    assertThat(run.verdicts).containsExactly(Verdict.MET);
+  }
+
+  /** One epoch's matches are never divided, and these would not fit if each had its own step. */
+  @Test
+  void matchesThatShareAStepNeedRoomForOnlyThat() {
+    var run =
+        started("every[0,200] c: capture at b then (c.ref >= 0 and not leg(id == c.id) at c)");
+    run.seal(
+        B,
+        LongStream.range(0, 1_000)
+            .mapToObj(ref -> new Event(CAPTURE, new long[] {7, ref}, Event.NO_TEXTS))
+            .toList());
+    run.idle(200);
 
     assertThat(run.verdicts).containsExactly(Verdict.MET);
   }

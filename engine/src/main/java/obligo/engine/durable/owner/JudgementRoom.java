@@ -1,11 +1,21 @@
 package obligo.engine.durable.owner;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import obligo.engine.durable.rows.SharedValues;
+import obligo.language.Value;
+import obligo.logic.Mentions;
 import obligo.planner.Lookup;
+import obligo.planner.Projection;
+import obligo.planner.Query;
+import obligo.planner.RulePlan;
+import obligo.planner.Steps;
 import obligo.planner.Values;
 import obligo.protocol.InstanceId;
 import obligo.protocol.Matches;
@@ -92,17 +102,38 @@ final class JudgementRoom {
     return MATCH_BYTES + REPORT_BYTES + (long) STEP_BYTES * row.rule.steps().templates().size();
   }
 
-  /** The same for matches of one lookup. Those that report the same share their steps. */
+  /** The same for matches of one lookup. Those that give a step the same key share it. */
   static long bytesOf(StoredInstance row, Lookup lookup, Matches news) {
-    long templates =
-        row.rule.steps().binders().values().stream()
-            .filter(slots -> slots.contains(lookup.slot()))
-            .count();
-    long causes =
-        templates == 0
-            ? 0
-            : IntStream.range(0, news.size()).mapToObj(news::report).distinct().count();
-    return bytesOf(news) + STEP_BYTES * templates * causes;
+    long steps = 0;
+    for (Lookup template : row.rule.steps().templates()) {
+      List<String> key = fieldsThatLead(row.rule, template, lookup);
+      if (!key.isEmpty() && lookup.query() instanceof Query.Events query) {
+        Projection all = requireNonNull(query.reported()).projection();
+        var ofKey =
+            Projection.of(all.type(), all.fields().stream().filter(it -> key.contains(it.name())));
+        steps +=
+            IntStream.range(0, news.size())
+                .mapToObj(at -> ofKey.pack(all.unpack(news.report(at))))
+                .distinct()
+                .count();
+      }
+    }
+    return bytesOf(news) + STEP_BYTES * steps;
+  }
+
+  /** The names of those fields of a lookup's matches that give a step its key or place. */
+  private static List<String> fieldsThatLead(RulePlan rule, Lookup template, Lookup binder) {
+    List<Value> follows = requireNonNull(rule.glossary()).atoms().get(template.slot()).follows();
+    return Mentions.fields(follows.stream().flatMap(Value::leaves))
+        .filter(
+            each ->
+                rule.steps()
+                    .binders()
+                    .getOrDefault(
+                        new Steps.Reference(template.slot(), each.event().depth()), Set.of())
+                    .contains(binder.slot()))
+        .map(each -> each.field().name())
+        .toList();
   }
 
   private static long bytesOf(StoredInstance row) {
