@@ -21,7 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stored instance's past comes in pieces that do not grow with it, and whole. */
 class LargeRowsTest {
-  private static final int AN_EPOCH = 1_000;
+  private int matchesAnEpoch = 1_000;
+  private int piece = 1_024;
 
   /**
    * What the settler has sent the owner in each millisecond, since a large answer is many packets.
@@ -30,7 +31,15 @@ class LargeRowsTest {
 
   @Test
   void tenTimesThePastOfAWindowThatGoesOnComesInNoLargerPieces() {
-    assertThat(firstAnswerWith(300)).as("the first answer").isLessThan(2 * firstAnswerWith(30));
+    assertThatPiecesDoNotGrow(30, 300, "distinct[-1d,1d](ref of capture at b) < 1000000");
+  }
+
+  /** A shorter past than these is read from the store at once. */
+  @Test
+  void norDoesALongerPastOfASum() {
+    matchesAnEpoch = 2;
+    piece = 16;
+    assertThatPiecesDoNotGrow(20_000, 60_000, "sum[-1d,1d](ref of capture at b) < 1000000000000");
   }
 
   @ParameterizedTest
@@ -59,8 +68,14 @@ class LargeRowsTest {
     assertThat(run.verdicts).containsExactly(Verdict.UNDECIDED);
   }
 
-  private int firstAnswerWith(int epochs) {
-    var run = afterAPastOf(epochs, "distinct[-1d,1d](ref of capture at b) < 1000000");
+  private void assertThatPiecesDoNotGrow(int epochs, int moreEpochs, String formula) {
+    assertThat(firstAnswerWith(moreEpochs, formula))
+        .as("the first answer")
+        .isLessThan(2 * firstAnswerWith(epochs, formula));
+  }
+
+  private int firstAnswerWith(int epochs, String formula) {
+    var run = afterAPastOf(epochs, formula);
     bytesByMs.clear();
     run.idle(100);
     return Collections.max(bytesByMs.values());
@@ -76,7 +91,7 @@ class LargeRowsTest {
     return new StoringCluster("rule r on h: auth at a expect " + formula) {
       @Override
       public int weightOfAPiece() {
-        return 1_024;
+        return piece;
       }
 
       @Override
@@ -90,9 +105,9 @@ class LargeRowsTest {
   }
 
   /** The settler is away until only the store has the instance. */
-  private static void triggerAfter(StoringCluster run, int epochs) {
-    for (long first = 0; first < (long) epochs * AN_EPOCH; first += AN_EPOCH) {
-      run.seal(B, events(CAPTURE, first, first + AN_EPOCH));
+  private void triggerAfter(StoringCluster run, int epochs) {
+    for (long first = 0; first < (long) epochs * matchesAnEpoch; first += matchesAnEpoch) {
+      run.seal(B, events(CAPTURE, first, first + matchesAnEpoch));
     }
     run.stop(B);
     run.seal(A, events(AUTH, 0, 1));
