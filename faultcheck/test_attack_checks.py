@@ -79,6 +79,11 @@ class AttackChecksTest(test_checks.Spoiling):
         self.owe("costly", 94, verdict="undecided", allowed=("met", "undecided"))
         self.assert_caught("costly-rules-are-named")
 
+    def test_but_not_one_whose_instances_were_not_due_yet(self):
+        self.streams["removals"] = [{"at": 95, "rule": "costly"}]
+        self.owe("costly", 96, verdict="undecided", allowed=("met", "undecided"))
+        self.assert_caught()
+
     def test_an_innocent_rule_that_is_named(self):
         self.streams["removals"] = [{"at": 95, "rule": "costly"}]
         self.name_costly("canary")

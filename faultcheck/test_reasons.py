@@ -1,4 +1,10 @@
 """Shows that the check of reasons passes true ones, and catches each kind of false one."""
+import unittest
+
+from faultcheck.attacks import seal
+from faultcheck.logic import Atom
+from faultcheck.reasons import Values, Witness, reads
+from faultcheck.trace import EpochView, Trace
 from test_checks import SHAPE, Spoiling
 
 
@@ -37,3 +43,12 @@ class ReasonsTest(Spoiling):
             with self.subTest(reason):
                 self.line["reason"] = reason
                 self.assert_caught("reasons-are-true")
+
+
+class WitnessTest(unittest.TestCase):
+    def test_an_atom_may_ask_for_one_of_a_list(self) -> None:
+        batch = seal("n", 0, events=[{"type": "begun", "tag": "a"}])
+        values = Values(EpochView(Trace({}, {"n": [batch]}, 0)))
+        for tags, false in (["a", "b"], ["no begun"]), (["b", "c"], []):
+            read = list(reads(Atom("begun", "n", ("tag", "in", tags))))
+            self.assertEqual(Witness(values, read, 0, None).false_parts("no begun"), false)

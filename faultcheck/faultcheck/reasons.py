@@ -56,10 +56,10 @@ class Values:
 
     def __init__(self, view: View) -> None:
         self.view = view
-        self._bound: dict[tuple[object, ...], Value] = {}
+        self._bound: dict[tuple[Atom, str, str], Value] = {}
 
     def of(self, atom: Atom, node: str, trigger: Event | None) -> Value:
-        question = (atom, node, *atom.tests_for(trigger))
+        question = (atom, node, repr(atom.tests_for(trigger)))  # A test may hold a list.
         if question not in self._bound:
             self._bound[question] = atom.bind_node(self.view, node, trigger)
         return self._bound[question]
