@@ -63,7 +63,8 @@ class StoredAppliedSourceTest {
         "level-11/applied-source",
         "level-12/applied-source",
         "level-13/applied-source",
-        "level-14/applied-source"
+        "level-14/applied-source",
+        "level-15/applied-source"
       })
   void theChangedSettingsStillHold(String sample) throws Exception {
     try (var cluster = SampledCluster.ofSample(sample, root)) {

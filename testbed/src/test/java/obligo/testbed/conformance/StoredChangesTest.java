@@ -94,7 +94,9 @@ class StoredChangesTest {
     "level-13/grown, false",
     "level-13/grown, true",
     "level-14/grown, false",
-    "level-14/grown, true"
+    "level-14/grown, true",
+    "level-15/grown, false",
+    "level-15/grown, true"
   })
   @TakesMinutes
   void storedStepsGoOnWithAnAddedFieldAndNode(String sample, boolean fromBackup) throws Exception {
@@ -171,7 +173,8 @@ class StoredChangesTest {
         "level-11/lost-site",
         "level-12/lost-site",
         "level-13/lost-site",
-        "level-14/lost-site"
+        "level-14/lost-site",
+        "level-15/lost-site"
       })
   @TakesMinutes
   void theOtherSitesGoOnWithoutALostOne(String sample) throws Exception {
@@ -207,7 +210,8 @@ class StoredChangesTest {
         "level-11/lost-site",
         "level-12/lost-site",
         "level-13/lost-site",
-        "level-14/lost-site"
+        "level-14/lost-site",
+        "level-15/lost-site"
       })
   @TakesMinutes
   void aBackupFromBeforeTheLossBringsEverySiteBack(String sample) throws Exception {

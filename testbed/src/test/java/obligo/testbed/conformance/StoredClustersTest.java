@@ -66,7 +66,9 @@ class StoredClustersTest {
     "level-13/replicated, replicated",
     "level-13/stored, replicated",
     "level-14/replicated, replicated",
-    "level-14/stored, replicated"
+    "level-14/stored, replicated",
+    "level-15/replicated, replicated",
+    "level-15/stored, replicated"
   })
   @TakesMinutes
   void aClusterThatAReleaseWroteGoesOnToTheRightVerdicts(String name, String journal)

@@ -93,7 +93,8 @@ class StoredSourcesTest {
         "level-11/sources",
         "level-12/sources",
         "level-13/sources",
-        "level-14/sources"
+        "level-14/sources",
+        "level-15/sources"
       })
   void sourcesAndASinkGoOnFromWhereAReleaseLeftThem(String sample, @TempDir Path kafka)
       throws Exception {
