@@ -135,6 +135,18 @@ final class ExactWriters extends WriterPolicy {
   }
 
   @Override
+  void noteListed(List<String> names, long nowMs) {
+    names.stream()
+        .filter(name -> !writers.view().containsKey(name))
+        .forEach(name -> giveUp(name, nowMs));
+  }
+
+  @Override
+  boolean hasUnsavedSilence() {
+    return writers.hasChanges();
+  }
+
+  @Override
   void advanceTo(long nowMs) {
     if (!hasGivenUpTheUnlisted && state.notedSettings().version() > 1) {
       hasGivenUpTheUnlisted = true;

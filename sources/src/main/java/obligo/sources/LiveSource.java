@@ -205,6 +205,14 @@ public final class LiveSource {
     }
   }
 
+  /**
+   * Changes have listed these writers since its {@link #notedSettings}, perhaps while no leader
+   * could save that. It must come before anything is taken.
+   */
+  public void noteListed(List<String> names, long nowMs) {
+    writers.noteListed(names, nowMs);
+  }
+
   /** The clock has moved by so much more than the time that has passed, and now says this. */
   public void clockLeapt(long ms, long nowMs) {
     state.clockLeapt(ms);

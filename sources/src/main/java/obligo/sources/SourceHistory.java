@@ -117,7 +117,7 @@ public final class SourceHistory {
                         old.map(SourceSettings::addedAtMs).orElse(version.details().madeAtMs()),
                         old.map(it -> widenedBy(it, given.source(), version)).orElse(Map.of()),
                         old.map(it -> formerAfter(it, node, version)).orElse(List.of()),
-                        old.map(SourceHistory::earlierAheadMsAfter).orElse(Map.of())));
+                        old.map(SourceHistory::earlierTimingsAfter).orElse(Map.of())));
               }
             });
   }
@@ -132,9 +132,9 @@ public final class SourceHistory {
     return List.copyOf(all);
   }
 
-  private static Map<Integer, Long> earlierAheadMsAfter(SourceSettings old) {
-    Map<Integer, Long> all = new HashMap<>(old.earlierAheadMs());
-    all.put(old.version(), old.source().timing().maxAheadMs());
+  private static Map<Integer, Source.Timing> earlierTimingsAfter(SourceSettings old) {
+    Map<Integer, Source.Timing> all = new HashMap<>(old.earlierTimings());
+    all.put(old.version(), old.source().timing());
     return Map.copyOf(all);
   }
 

@@ -2,6 +2,7 @@ package obligo.sources;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Json;
@@ -17,7 +18,7 @@ import obligo.formats.Json;
  * @param widenedBy for a type, the id of the last version that made such events of records which it
  *     had passed over
  * @param former a topic's settings before each change, oldest first
- * @param earlierAheadMs the {@code max_ahead} of each of its earlier settings, by their version
+ * @param earlierTimings those of its earlier settings, by their version
  */
 public record SourceSettings(
     Source source,
@@ -28,8 +29,8 @@ public record SourceSettings(
     long addedAtMs,
     Map<String, Long> widenedBy,
     List<Former> former,
-    Map<Integer, Long> earlierAheadMs) {
-  /** For settings whose {@code max_ahead} has never been another. */
+    Map<Integer, Source.Timing> earlierTimings) {
+  /** For settings whose timing has never been another. */
   public SourceSettings(
       Source source,
       Json written,
@@ -82,10 +83,20 @@ public record SourceSettings(
 
   /** The greatest {@code max_ahead} of its settings from that version's on. */
   public long mostAheadMsSince(int since) {
-    return earlierAheadMs.entrySet().stream()
-        .filter(it -> it.getKey() >= since)
-        .mapToLong(Map.Entry::getValue)
-        .reduce(source.timing().maxAheadMs(), Math::max);
+    return timingsSince(since).mapToLong(Source.Timing::maxAheadMs).max().orElseThrow();
+  }
+
+  /** The writers that its settings from that version's on have listed. */
+  public List<String> writersSince(int since) {
+    return timingsSince(since).flatMap(it -> it.writers().stream()).distinct().toList();
+  }
+
+  private Stream<Source.Timing> timingsSince(int since) {
+    return Stream.concat(
+        earlierTimings.entrySet().stream()
+            .filter(it -> it.getKey() >= since)
+            .map(Map.Entry::getValue),
+        Stream.of(source.timing()));
   }
 
   public boolean isAdded() {

@@ -85,6 +85,9 @@ abstract sealed class WriterPolicy
   /** A leader begins, and the state is as its predecessors left it. */
   void begin(long lastServedMs, long nowMs) {}
 
+  /** See {@link LiveSource#noteListed}. */
+  void noteListed(List<String> names, long nowMs) {}
+
   /** The source serves for the first time, beside a system that may have been running. */
   void noteUnknownPast(long nowMs) {}
 
@@ -121,7 +124,7 @@ abstract sealed class WriterPolicy
     refused(LiveSource.NO_WRITER, RefusedPost.unread(), nowMs);
   }
 
-  /** Whether a writer's silence has grown, which only an entry would tell a successor. */
+  /** Whether a writer's silence has begun or grown, which only an entry would tell a successor. */
   boolean hasUnsavedSilence() {
     return false;
   }

@@ -256,6 +256,36 @@ class ExactWritersTest {
   }
 
   @Test
+  void evenIfNoWriterHasPostedAndOnlyTheMachinesFileIsEdited() {
+    var node = new TestNode(ONE);
+    node.runUntil(2_000);
+    node.restartAs(EXACT + "['b']", 0);
+    node.post("b", 1, 9_000, "");
+    node.runUntil(9_000);
+    assertThat(node.startsOf(it -> it.end() == Batch.End.SEAL)).startsWith(2_100L).hasSize(69);
+  }
+
+  /** The restored node cannot tell it from one that runs and is cut off. */
+  @Test
+  void aWriterWhoseEndARestoreHasLostIsWaitedForUntilItIsTakenOut() {
+    var node = new TestNode(TWO + ", 'max_ahead': '3s'");
+    node.post("a", 1, 1_000, "");
+    node.post("b", 1, 1_000, "");
+    node.restoreAfter(2_000);
+    node.runUntil(20_000);
+    node.post("a", 2, 20_000, "");
+    node.runUntil(21_000);
+    assertThat(node.sealedUntilMs()).isEqualTo(1_000);
+    assertThat(node.status().waiting()).contains("behind: b.");
+
+    node.apply(ONE);
+    node.runUntil(30_000);
+    node.post("a", 3, 30_000, "");
+    node.runUntil(31_000);
+    assertThat(node.startsOf(it -> it.end() == Batch.End.SEAL).getLast()).isEqualTo(29_900);
+  }
+
+  @Test
   void aTrickleOfRefusalsKeepsNoOldPostInTheJournal() {
     var node = new TestNode(ONE);
     for (int seq = 1; seq <= 60; seq++) {

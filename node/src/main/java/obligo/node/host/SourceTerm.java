@@ -86,6 +86,9 @@ final class SourceTerm {
     /** See {@link SourceSettings#mostAheadMsSince}. */
     long mostAheadMsSince(int version);
 
+    /** See {@link SourceSettings#writersSince}. */
+    List<String> writersSince(int version);
+
     /** Whether those may be outdated: say, the journal's are later and may not have been undone. */
     default boolean mustWaitFor(SourceSettings.Note noted) {
       return false;
@@ -172,6 +175,7 @@ final class SourceTerm {
     if (awaitsItsSettings) {
       return;
     }
+    source.noteListed(monitor.writersSince(source.notedSettings().version()), nowMs);
     source.notePutBack(monitor.lostUntilMs());
     doubtWhatWasDatedAhead(monitor.lostUntilMs());
     savedMs = source.lastServedMs();

@@ -168,6 +168,11 @@ record SourceTerms(
     }
 
     @Override
+    public List<String> writersSince(int version) {
+      return own.writersSince(version);
+    }
+
+    @Override
     public boolean mustWaitFor(SourceSettings.Note noted) {
       // A term notes in the journal to which history its changed settings belong.
       return (own.version() > 1 && !knowsItsHistory()) || mayBeBehind(noted);

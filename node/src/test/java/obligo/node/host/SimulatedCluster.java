@@ -166,7 +166,7 @@ final class SimulatedCluster {
   /** A restore keeps this change. */
   void changeWithNoGap(String members) {
     SourceSettings next = settingsOf(members, List.of());
-    var earlier = Map.of(1, source.timing().maxAheadMs());
+    var earlier = Map.of(1, source.timing());
     settings =
         new SourceSettings(next.source(), next.written(), 2, 1, 0, 0, Map.of(), List.of(), earlier);
     if (leader != null) {
@@ -616,6 +616,11 @@ final class SimulatedCluster {
     @Override
     public long mostAheadMsSince(int version) {
       return settings.mostAheadMsSince(version);
+    }
+
+    @Override
+    public List<String> writersSince(int version) {
+      return settings.writersSince(version);
     }
 
     @Override

@@ -74,6 +74,25 @@ class SourceTermTest {
         .matches(it -> it.through() < cluster.epochAt(aheadMs + 15_000));
   }
 
+  /** The first writer may have run all the while, and been cut off. */
+  @Test
+  void anExactWriterThatNoLeaderHasEverListedLeavesAGapWhenItIsReplaced() {
+    String exact = "'from': 'http', 'time': '/ts', 'unit': 'ms', 'exact': true, 'writers': ";
+    var cluster = new SimulatedCluster(time, exact + "['old']");
+    cluster.killAll(5_000);
+    cluster.changeWithNoGap(exact + "['new']");
+    time.runFor(7_000);
+    cluster.send(0, new Request("new", "", 1, 1, false, ""), _ -> {});
+    time.runFor(1_000);
+    cluster.send(0, new Request("new", "", 2, 8_000, false, ""), _ -> {});
+    time.runFor(1_000);
+
+    assertThat(cluster.journal.batches)
+        .filteredOn(it -> it.end() == Batch.End.SEAL)
+        .first()
+        .matches(it -> it.epoch() > cluster.epochAt(5_000) && it.epoch() < cluster.epochAt(7_000));
+  }
+
   @Test
   void aLateEventFromBeforeTheLostUntilOfAMachinesOwnFileMayBeARepeat() {
     var cluster = new SimulatedCluster(time, TIMED + ", 'writers': ['w']");
