@@ -244,7 +244,7 @@ public final class WallClockLedger implements AutoCloseable {
     ledger.awaitRoom();
     long open;
     synchronized (this) {
-      var unused = catchUp();
+      catchUpToRestate();
       open = ledger.position().epoch();
     }
     awaitEndOf(open);
@@ -433,7 +433,7 @@ public final class WallClockLedger implements AutoCloseable {
   private void awaitEndOf(long open) {
     ticker.sleep(untilEndOf(open));
     synchronized (this) {
-      var unused = catchUp();
+      catchUpToRestate();
       if (ledger.position().epoch() == open) {
         send(Batch.End.GAP); // The clock is behind, perhaps by much.
         needsRestate = true;
@@ -445,7 +445,7 @@ public final class WallClockLedger implements AutoCloseable {
   /** Each change of this epoch has been recorded, so its earlier events agree with these. */
   private synchronized CompletableFuture<Position> completeRestatement(
       List<Event> turningOn, int knownTypes) {
-    var unused = catchUp();
+    catchUpToRestate();
     return restateOpenEpoch(turningOn, knownTypes);
   }
 
@@ -501,6 +501,14 @@ public final class WallClockLedger implements AutoCloseable {
     Instant now = requireTime();
     endEpochsBefore(now, Duration.ZERO);
     return now;
+  }
+
+  /** A restatement that a stop overtakes loses no event, and the next run asks for another. */
+  private void catchUpToRestate() {
+    if (closed) {
+      throw new Unavailable("the ledger was closed");
+    }
+    var unused = catchUp();
   }
 
   private Instant requireTime() {

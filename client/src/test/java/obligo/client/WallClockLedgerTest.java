@@ -73,6 +73,19 @@ class WallClockLedgerTest {
   }
 
   @Test
+  void norDoesARestatementThatTheStopOvertakes(@TempDir Path folder) {
+    WallClockLedger stopped = resumeAt(-1, folder);
+    recordAt(stopped, 50);
+    WallClockLedger.Restatement begun = stopped.beginRestatement();
+    recordAt(stopped, 150);
+    stopped.stop();
+    assertThatThrownBy(() -> begun.complete(List.of())).isInstanceOf(Unavailable.class);
+    assertThatThrownBy(stopped::beginRestatement).isInstanceOf(Unavailable.class);
+    resumeAt(350, folder).close();
+    assertThat(saved()).containsExactly("0 SEAL [50]", "1 MORE [150]", "1-2 SEAL []", "3 GAP []");
+  }
+
+  @Test
   void butARunThatNeverReachedItsNodeDoes(@TempDir Path folder) {
     var _ = stopAfterAnEventAt50(folder);
     Supplier<Ledger> failing =
