@@ -14,4 +14,16 @@ Found by a model that tested b7d53136.
 
 **Cost.** To take out a name that was never used leaves a gap for the time that the node waited for it. One post with `seq=1`, `last=true` and an `until` in the far past avoids that, and is the word that it never ran.
 
-**What is left.** The first list is saved with the first post of any writer. So a cluster with `--no-past` whose writers are all replaced before any has posted leaves no gap, unless a new one declares it.
+## The first fix needed a leader to have saved the name
+
+**How it showed.** A node's only writer served 20 payments, never reached the cluster, and was replaced. All 20 paid sales were `broken`. The first model had expected that only with `--no-past`. Another ran it, and got the same without, since a successor whose run file says `new` vouches for all open time.
+
+**Cause.** The first list was saved only with the first request of any writer. And a list that came and went while the node had no leader was never saved.
+
+**Fix.** A leader asks the history of the rules which writers have been listed since the settings that its journal has noted. Any that is neither saved nor listed now is given up. That history lacks edits of the machine's file, so a leader also saves new names at its first tick. No format changed.
+
+**Tests.** `SourceTermTest.anExactWriterThatNoLeaderHasEverListedLeavesAGapWhenItIsReplaced` and `ExactWritersTest.evenIfNoWriterHasPostedAndOnlyTheMachinesFileIsEdited`. Each fails without its half.
+
+**Cost.** One entry at an exact source's first start. To correct a misspelt name before any post now leaves the gap too.
+
+**Limit.** A name that only the machine's file ever had, and only while its node had no leader, is in nothing that the cluster keeps.

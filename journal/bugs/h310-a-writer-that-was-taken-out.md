@@ -15,3 +15,9 @@ To have `apply` refuse would have left no way to give up a dead writer, and woul
 **Cost.** A writer that is taken out while it runs is stopped, and leaves a gap.
 
 **Tests.** `ExactWritersTest.aWriterThatIsTakenOutIsNotWaitedForAndLeavesAGapUnlessItHasEnded`, `PythonWritersTest.aWriterCanCloseForGood`.
+
+## A writer that ended after the backup, and is still listed
+
+A model's run of deploys and restores stalled on such a writer, and another repeated that on real processes. The restored node waits, `status` names the writer and the way out, and an `apply` without it ends the wait.
+
+No design can end it alone. In one history the writer ends after the backup, and in another it runs on and cannot reach the restored cluster. The backup and all later requests are the same in both, and to seal would give false verdicts in the second. So [the manual](../../docs/backups.md#what-clients-see-afterwards) has the step, and `ExactWritersTest.aWriterWhoseEndARestoreHasLostIsWaitedForUntilItIsTakenOut` pins it.
