@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import obligo.backtest.Budget;
+import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Verdict;
@@ -135,6 +138,37 @@ class BackpressureTest {
     cluster.virtual.save(B, new Batch(0, 0, List.of(), Batch.End.SEAL, 450, false, false));
 
     insist(cluster, 200, A);
+
+    assertThat(cluster.nextEpoch(A)).as("epochs saved in 20 s").isGreaterThan(150);
+  }
+
+  @Test
+  void norDoesOneOfFiveThatItAwaits() {
+    assertThatItIsNotRefusedIfTheLastFallsSilent(5);
+  }
+
+  @Test
+  @KnownBug(value = "unprobed-node", fails = "epochs saved in 20 s")
+  void norDoesOneOfTwenty() {
+    assertThatItIsNotRefusedIfTheLastFallsSilent(20);
+  }
+
+  private static void assertThatItIsNotRefusedIfTheLastFallsSilent(int last) {
+    String awaited =
+        IntStream.rangeClosed(1, last)
+            .mapToObj(node -> "always[0,500] not ack(k == r.k) at n" + node)
+            .collect(Collectors.joining(") and (", "(", ")"));
+    var cluster =
+        new SmallCluster(
+            IntStream.rangeClosed(0, last).mapToObj(node -> "n" + node).toList(),
+            "rule long on r: req at n0 expect " + awaited,
+            Budget.forHeap(HEAP_BYTES));
+    cluster.virtual.save(last, new Batch(0, 0, List.of(), Batch.End.SEAL, 450, false, false));
+
+    for (int epoch = 0; epoch < 200; epoch++) {
+      var _ = cluster.offer(A, requests(cluster, A));
+      cluster.idle(1, IntStream.range(1, last).toArray());
+    }
 
     assertThat(cluster.nextEpoch(A)).as("epochs saved in 20 s").isGreaterThan(150);
   }

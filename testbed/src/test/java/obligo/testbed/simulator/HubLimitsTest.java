@@ -160,6 +160,23 @@ class HubLimitsTest {
     assertThat(cluster.verdictsOf("wide")).containsExactly(Verdict.MET);
   }
 
+  @Test
+  @KnownBug(value = "no bound", fails = "the hub's bytes")
+  void itsOpenStepsKeepToTheHeapToo() {
+    var cluster =
+        new SmallCluster(
+            NODES,
+            "rule r on start expect every[0,60] x: ack at b then eventually[0,300] req(k == x.n) at c",
+            Budget.DEFAULT);
+    cluster.failOver(HUB, Budget.forHeap(2L * HEAP));
+    var random = new SplittableRandom(1);
+    for (int epoch = 0; epoch < 20; epoch++) {
+      endEpoch(cluster, List.of(), amounts(random, 1_000, 1));
+    }
+
+    assertThat(hubBytes(cluster)).as("the hub's bytes").isLessThan(2L * HEAP);
+  }
+
   /** What it has read while c was silent is folded away a span at a time. */
   @Test
   void itsBacklogIsReadInSpans() {

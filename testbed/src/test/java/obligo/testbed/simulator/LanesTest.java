@@ -18,6 +18,7 @@ import obligo.backtest.VirtualMonitor;
 import obligo.backtest.VirtualTime;
 import obligo.engine.LaneHost;
 import obligo.engine.Tuning;
+import obligo.golden.KnownBug;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Layout;
@@ -80,6 +81,24 @@ class LanesTest {
     run(500);
 
     assertOnTimeFrom(450);
+  }
+
+  @Test
+  @KnownBug(value = "lanes-anew", fails = "the hub's threads")
+  void andKeepThemThroughARestartOfTheCluster() {
+    run(200);
+    int threads = threadsOf(0).size();
+    assertThat(threads).isGreaterThan(1);
+
+    for (int participant = 0; participant < LAYOUT.participants(); participant++) {
+      cluster.leader(participant).orElseThrow().stop();
+    }
+    for (int participant = 0; participant < LAYOUT.participants(); participant++) {
+      cluster.lead(new Address(participant, 0), 1);
+    }
+    run(10);
+
+    assertThat(threadsOf(0).size()).as("the hub's threads").isGreaterThan(1);
   }
 
   @Test

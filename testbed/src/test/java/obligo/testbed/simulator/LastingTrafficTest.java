@@ -12,6 +12,7 @@ import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.engine.Tuning;
+import obligo.golden.KnownBug;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -42,6 +43,15 @@ class LastingTrafficTest {
     assertThat(stored.storedInstances).isGreaterThan(20_000);
     assertThat(stored.verdicts).isGreaterThan(10_000);
     assertThat(stored.bytes).isLessThan(inTheHeap.bytes * 3 / 2);
+  }
+
+  @Test
+  @KnownBug(value = "stored-bytes", fails = "bytes of stored instances")
+  void atASmallGroupItCostsNoMore() {
+    var inTheHeap = new Traffic(4, 10, "always[0,590] not recall(id == s.id) at all");
+    var stored = new Traffic(4, 10, "always[0,610] not recall(id == s.id) at all");
+
+    assertThat(stored.bytes).as("bytes of stored instances").isLessThan(inTheHeap.bytes * 11 / 10);
   }
 
   @Test

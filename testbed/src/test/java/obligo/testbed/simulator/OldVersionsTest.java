@@ -9,9 +9,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntFunction;
+import obligo.backtest.Budget;
+import obligo.golden.KnownBug;
 import obligo.language.Rulebook;
 import obligo.model.Event;
 import obligo.model.Verdict;
+import obligo.testbed.load.Scales;
 import obligo.verdicts.pending.PendingInstances;
 import org.junit.jupiter.api.Test;
 
@@ -54,6 +57,23 @@ class OldVersionsTest {
   @Test
   void rulesThatWereChangedAreNotKeptForEver() throws Exception {
     runAlone(Case.ALL_RULES_CHANGE);
+  }
+
+  @Test
+  @KnownBug(value = "H63", fails = "bytes after twice as many changes")
+  void norIsAnythingElseOfThem() {
+    String rule = "rule r on r: req at a expect not ack(k == %d) at here";
+    var cluster = new SmallCluster(List.of("a", "b"), rule.formatted(0), Budget.DEFAULT);
+    long[] bytes = new long[2];
+    for (int change = 0; change < 256; change++) {
+      long start = cluster.change(rule.formatted(change + 1));
+      cluster.idle((int) (start - cluster.nextEpoch(0)) + 1, 0, 1);
+      if (change % 128 == 127) {
+        bytes[change / 128] = Scales.bytesReachedFrom(cluster.virtual.rulebook(0));
+      }
+    }
+
+    assertThat(bytes[1]).as("bytes after twice as many changes").isLessThan(bytes[0] * 5 / 4);
   }
 
   public static void main(String[] args) {

@@ -5,11 +5,14 @@ import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import obligo.backtest.Budget;
 import obligo.backtest.Capacity;
 import obligo.engine.NodeMonitor;
 import obligo.engine.gate.IngestGate;
+import obligo.golden.KnownBug;
+import obligo.model.Event;
 import obligo.model.Verdict;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +34,35 @@ class OutrunStoresTest {
     assertThat(refused).isPositive();
     assertThat(shortage(cluster)).isEqualTo(IngestGate.Shortage.STORES);
     assertThat(cluster.hasRoom(A, events(ACK, 1, _ -> 0))).as("other events are taken").isTrue();
+  }
+
+  @Test
+  void anotherRuleIsOnTimeWhileTheStoreKeepsUp() {
+    assertThatAnotherRuleIsOnTime(0);
+  }
+
+  @Test
+  @KnownBug(value = "outrun-store", fails = "verdicts of the other rule")
+  void soItIsWhileTheLedgerOutrunsThat() {
+    assertThatAnotherRuleIsOnTime(4_000);
+  }
+
+  private static void assertThatAnotherRuleIsOnTime(long storeDelayMs) {
+    String other = " rule other on r: req(n == 1) at a expect not ack at here";
+    var cluster = new SmallCluster(List.of("a", "s"), RULE + other, Budget.forHeap(1 << 20));
+    cluster.delayStores(storeDelayMs);
+
+    for (long epoch = 0; epoch < 300; epoch++) {
+      long first = 200 * epoch;
+      var all = new ArrayList<>(events(REQ, 199, i -> first + i));
+      all.add(new Event(REQ, new long[] {first + 199, 1}, Event.NO_TEXTS));
+      cluster.seal(A, all);
+      cluster.idle(1, S);
+    }
+
+    assertThat(cluster.verdictsOf("other").size())
+        .as("verdicts of the other rule")
+        .isGreaterThanOrEqualTo(295);
   }
 
   /** Unchecked, the asked journal would keep 4,800 epochs that the ledger has sent. */

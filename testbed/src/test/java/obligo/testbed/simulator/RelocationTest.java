@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -248,6 +249,31 @@ class RelocationTest {
     assertThat(nodes.verdicts)
         .as("a count that may have the capture twice")
         .containsExactly(UNDECIDED);
+  }
+
+  @Test
+  void twoLateCapturesCountIfNothingWasLost() {
+    assertThat(judgeTwoLateCaptures((codec, saved) -> codec.decode(saved)))
+        .containsExactly(Verdict.BROKEN);
+  }
+
+  @Test
+  @KnownBug(value = "old-late-event", fails = "actual: .UNDECIDED. to")
+  void soTheyDoIfAnEarlierReleaseSavedThem() {
+    assertThat(
+            judgeTwoLateCaptures(
+                (codec, saved) -> codec.readFromJournal(10, new ByteReader(saved))))
+        .containsExactly(Verdict.BROKEN);
+  }
+
+  private static List<Verdict> judgeTwoLateCaptures(BiFunction<BatchBytes, byte[], Batch> reader) {
+    var nodes = cluster("rule r on start expect count[0,100](capture at b) <= 1", NEVER);
+    var codec = BatchBytes.stored(nodes.cluster.rulebook(A).firstSchema());
+    nodes.idle(20);
+    Batch late = LateMatchesTest.late(Batch.sealed(nodes.epoch, events(CAPTURE, 1, 3)), 2, 10);
+    nodes.end(B, reader.apply(codec, codec.encode(late)));
+    nodes.idle(120);
+    return nodes.verdicts;
   }
 
   private static StoringCluster judgeACaptureThatIsReadAgain(int window) {
