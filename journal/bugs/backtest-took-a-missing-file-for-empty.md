@@ -23,6 +23,8 @@ Suspected by a model that tested the fix of [W325](w325-another-log-vouched-for-
 
 Now a hole that no log spans is a gap unless numbers show the files to be neighbours, a name is read both with and without a host's number, and anything may follow a writer's name. `soItIsOutsideAFolder`, `anotherWritersLogDoesNotHideAMissingFile` and `aFileIsNamedAfterItsWriterWhateverFollows` show it. `aRotatedFileCoversOnlyItsOwnWriter` had relied on such a hole, and its last file now begins where the one before ends. It costs a gap between the logs of two writers of `"any"` that do not overlap.
 
+Files that are named only `2030-01-31` and `2030-02-01` had a needless gap between them, since the year passed for their stem. It no longer does.
+
 **What is left.** With `"any"`, one writer's log can hide a missing file of another whose files are named with words, or as `web-1-3`. If several files of one day have only that day as their number, a missing one is not seen.
 
 ## Midnight

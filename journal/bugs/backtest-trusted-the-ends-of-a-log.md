@@ -15,6 +15,8 @@ Found by a model that tested b7d53136.
 
 **Test.** `TraceTest.theEndsOfALogThatIsOutOfOrderAreUnknown`. The sample of `lateAndRepeatedRecordsOfSeveralFilesGiveTheVerdictsOfTheSortedOnes` got a tick beyond each end, and demands the same verdicts.
 
-**Cost.** A sample that was selected by time, and so is whole, loses its disorder at both ends too.
+**Cost.** A sample that was selected by time, and so is whole, loses its disorder at both ends too. One record that is late by two fifths of a file leaves a sixth of it covered.
+
+Another model found that a current file which had only just begun got no margin, and made 12 paid sales `broken`. A file that is too short to show its log's disorder now has the margin of that log. `ParallelLogsTest` has both ends.
 
 **What is left.** A log under twice as long as its disorder has no margin, nor has one with a stray that old. States that begin off or are restated within the first margin are believed.

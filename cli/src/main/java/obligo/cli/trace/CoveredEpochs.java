@@ -3,6 +3,7 @@ package obligo.cli.trace;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import obligo.model.EpochOffset;
 import obligo.model.EpochTimes;
@@ -15,6 +16,18 @@ import obligo.model.EpochTimes;
  */
 record CoveredEpochs(
     List<RecordFile> files, List<String> writers, EpochTimes times, EpochOffset offset) {
+  /** A time at which a file begins or ends. */
+  private interface Edge {
+    long timeMs(RecordFile file, long frayedMs);
+
+    /** A file that is too short to show its log's disorder has it all the same. */
+    default LongStream ofEach(List<RecordFile> log) {
+      long ofTheLogMs = log.stream().mapToLong(RecordFile::frayedMs).max().orElse(0);
+      return log.stream()
+          .mapToLong(it -> timeMs(it, it.canShow(ofTheLogMs) ? it.frayedMs() : ofTheLogMs));
+    }
+  }
+
   /** States begin here. This epoch may lack its start, but nothing after the first record. */
   long firstBegun() {
     return Math.max(
@@ -24,19 +37,20 @@ record CoveredEpochs(
 
   /** The first that the files of every writer cover from its start. */
   long firstWhole() {
-    long wholeMs = allBeginMs(file -> file.earliestMs() + file.frayedMs());
+    long wholeMs = allBeginMs((file, frayedMs) -> file.earliestMs() + frayedMs);
     return Math.max(firstBegun(), offset.hasPast() ? times.epochAt(wholeMs - 1) + 1 : 0);
   }
 
   /** A writer whose files begin in a later epoch may have changed states in those before this. */
   long statesUnknownBefore() {
-    return offset.hasPast() && times.epochAt(allBeginMs(RecordFile::earliestMs)) > firstBegun()
+    return offset.hasPast()
+            && times.epochAt(allBeginMs((file, _) -> file.earliestMs())) > firstBegun()
         ? firstWhole()
         : 0;
   }
 
-  private long allBeginMs(ToLongFunction<RecordFile> beginMs) {
-    return logs().mapToLong(its -> leastOf(its, beginMs)).max().orElseThrow();
+  private long allBeginMs(Edge begin) {
+    return logs().mapToLong(its -> begin.ofEach(its).min().orElse(0)).max().orElseThrow();
   }
 
   private static long leastOf(List<RecordFile> files, ToLongFunction<RecordFile> timeMs) {
@@ -51,17 +65,17 @@ record CoveredEpochs(
     if (files.isEmpty()) {
       return offset.firstEpoch();
     }
-    ToLongFunction<RecordFile> latestMs =
-        file ->
-            Math.min(
-                file.latestMs() - file.frayedMs(),
-                writers.isEmpty() ? Long.MAX_VALUE : file.latestMsOf(node));
-    long untilMs =
-        logs()
-            .mapToLong(its -> its.stream().mapToLong(latestMs).max().orElse(0))
-            .min()
-            .orElseThrow();
+    long untilMs = allEndMs(logs(), (file, frayedMs) -> file.latestMs() - frayedMs);
+    if (!writers.isEmpty()) {
+      // A log that is named after no writer may be that of another node of the group.
+      untilMs =
+          Math.min(untilMs, allEndMs(filesOfEachWriter(), (file, _) -> file.latestMsOf(node)));
+    }
     return times.epochAt(untilMs + 1);
+  }
+
+  private static long allEndMs(Stream<List<RecordFile>> logs, Edge end) {
+    return logs.mapToLong(its -> end.ofEach(its).max().orElse(0)).min().orElseThrow();
   }
 
   /** The last file of each writer that stops in an earlier epoch than another. */
@@ -75,7 +89,7 @@ record CoveredEpochs(
   }
 
   /** Each must cover a time, for that to be covered. */
-  private Stream<List<RecordFile>> logs() {
+  Stream<List<RecordFile>> logs() {
     return files.stream().anyMatch(file -> file.writerAmong(writers).isPresent())
         ? filesOfEachWriter()
         : ParallelLogs.among(files);

@@ -21,17 +21,26 @@ import java.util.stream.Stream;
  */
 record MissingFile(RecordFile earlier, RecordFile later) {
   static List<MissingFile> among(CoveredEpochs covered) {
-    return covered
-        .filesOfEachWriter()
-        .flatMap(its -> ofOneWriter(its, covered.writers()))
+    List<String> writers = covered.writers();
+    // Only their times tell apart the logs of hosts that are named after the date.
+    Stream<MissingFile> ofEachLog =
+        covered
+            .logs()
+            .flatMap(log -> byStem(sorted(log), file -> file.hostAmong(writers)))
+            .flatMap(log -> within(log.getValue(), log.getKey()));
+    return Stream.concat(
+            covered.filesOfEachWriter().flatMap(its -> ofOneWriter(sorted(its), writers)),
+            ofEachLog)
         .distinct()
         .toList();
   }
 
+  private static List<RecordFile> sorted(List<RecordFile> files) {
+    return files.stream().sorted(Comparator.comparingLong(RecordFile::earliestMs)).toList();
+  }
+
   /** A name can be read in two ways, and a file that is missing by either counts. */
-  private static Stream<MissingFile> ofOneWriter(List<RecordFile> unsorted, List<String> writers) {
-    List<RecordFile> files =
-        unsorted.stream().sorted(Comparator.comparingLong(RecordFile::earliestMs)).toList();
+  private static Stream<MissingFile> ofOneWriter(List<RecordFile> files, List<String> writers) {
     List<Map.Entry<String, List<RecordFile>>> logs =
         Stream.concat(
                 byStem(files, file -> file.seriesAmong(writers)),

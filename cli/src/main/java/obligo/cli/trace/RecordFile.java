@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * One writer's records, of which a first reading has found the times.
  *
  * @param writer its name without the endings, and outside a folder without its source's name
+ * @param begunMs that of its first line if only a few stragglers are earlier, and else the earliest
  * @param latestMsByNode lacks the nodes of which it says nothing
  * @param disorderMs how far any record is behind the latest one before it
  */
@@ -39,13 +40,15 @@ record RecordFile(
     String writer,
     RecordMaker maker,
     long earliestMs,
+    long begunMs,
     long latestMs,
     Map<Integer, Long> latestMsByNode,
     Map<YearMonth, Long> firstLineByMonth,
     long disorderMs,
     BadLines bad) {
-  private static final String ROTATION = "([-._][0-9].*)";
+  private static final String ROTATION = "(^(19|20)\\d\\d-\\d\\d|[-._][0-9]).*";
   private static final String DATE_OR_COUNT = "[-._]?(19|20)\\d\\d\\D?\\d\\d.*|\\.\\d+$";
+  private static final String DATE = "[-._]?(19|20)\\d\\d\\D?\\d\\d([-._T]?\\d)*";
   static final Pattern NAME =
       Pattern.compile("(.*)\\.(jsonl|ndjson|json|csv|tsv)(\\.gz)?", Pattern.CASE_INSENSITIVE);
 
@@ -61,6 +64,9 @@ record RecordFile(
     }
     long earliestMs = Long.MAX_VALUE;
     long latestMs = 0;
+    long firstMs = 0;
+    long timed = 0;
+    long beforeTheFirst = 0;
     Map<Integer, Long> latestMsByNode = new HashMap<>();
     Map<YearMonth, Long> firstLineByMonth = new HashMap<>();
     long disorderMs = 0;
@@ -69,6 +75,8 @@ record RecordFile(
       for (SourceRecord each = next(records, path); each != null; each = next(records, path)) {
         bad.add(each);
         if (each.timeNs() != SourceRecord.NO_TIME) {
+          firstMs = timed++ == 0 ? each.timeMs() : firstMs;
+          beforeTheFirst += each.timeMs() < firstMs ? 1 : 0;
           earliestMs = Math.min(earliestMs, each.timeMs());
           latestMs = Math.max(latestMs, each.timeMs());
           int node = source.nodes().size() == 1 ? source.nodes().getFirst() : each.node();
@@ -89,6 +97,7 @@ record RecordFile(
                 isInFolder ? withoutEndings(path) : withoutEndings(path).replaceFirst("[^.]*", ""),
                 maker,
                 earliestMs,
+                10 * beforeTheFirst < timed ? firstMs : earliestMs,
                 latestMs,
                 latestMsByNode,
                 firstLineByMonth,
@@ -101,7 +110,11 @@ record RecordFile(
    * of order by half its length was not written as time passed, and so was not cut from a log.
    */
   long frayedMs() {
-    return 2 * disorderMs < latestMs - earliestMs ? disorderMs : 0;
+    return canShow(disorderMs) ? disorderMs : 0;
+  }
+
+  boolean canShow(long someDisorderMs) {
+    return 2 * someDisorderMs < latestMs - earliestMs;
   }
 
   /** A record that names no node shows how far the writer has come with them all. */
@@ -170,5 +183,15 @@ record RecordFile(
   /** The same if a number in its stem is a host's, as in {@code web-1.2}. */
   String hostAmong(List<String> writers) {
     return writerAmong(writers).orElseGet(() -> writer().replaceFirst(DATE_OR_COUNT, ""));
+  }
+
+  /** Its name up to any date, or number after a separator. */
+  String stem() {
+    return hostAmong(List.of()).replaceFirst(ROTATION, "");
+  }
+
+  /** A host may be named after the date too. */
+  String undatedName() {
+    return writer().replaceFirst(DATE, "");
   }
 }
