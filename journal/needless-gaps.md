@@ -21,7 +21,7 @@ A second model went through the rest. For each it first wrote down the run with 
 
 | case | outcome | the healthy run, and the one with a loss |
 | --- | --- | --- |
-| K37: the oldest late events lose their fields | [Mended in part](bugs/k37-spans-of-late-events.md) | `LateMatchesTest` |
+| K37: the oldest late events lose their fields | [Mended in part, and undone](bugs/k37-spans-of-late-events.md) | `LateMatchesTest` |
 | K35, K38: a late event or a possible repeat cannot be moved | [Mended for sums](bugs/k35-a-late-event-could-not-leave-a-sum.md) | `RelocationTest`, `ReadAgainTest` |
 | K46: a lone bad line is corrected | [Mended with an `id` that is a list](bugs/k46-a-lone-bad-line.md). Without one the runs are the same | `DoubtsTest`, `BlindSpotsTest` |
 | K41: time with no connector counts towards the next outage | [The runs are the same](bugs/a-successor-overstated-an-outage.md#the-two-runs), even with whole ticks | `DroppedRecordsTest` |

@@ -98,7 +98,7 @@ So the lead is harmless there. But stored instances do outlive the epochs that t
 | `OutgrownRules` | All that comes after a rule has stopped reading | Its coverage stops too, so later epochs are unanswered. No checkpoint is made from it, and no instance ends for its rule's retirement meanwhile. |
 | The floors of stored steps | Epochs before a floor | **A bug, now fixed.** A state there [read as off](bugs/a-step-read-a-state-as-off-before-its-floor.md). It is now unknown, as events are. |
 | `KeptPast` | Epochs before a floor | Events there are unknown. **A state there reads as off**, so this rests on `StepReach` alone. No case was found in which it reads too little. |
-| `LateGossip`, `LateIndex` | Fields of old late events | One with no fields may match anything, but is saved within its epochs. So it spares a verdict that rests on matches elsewhere, and **facts that are not folded and have no totals must have a row in the epoch of each match that they count**. |
+| `LateGossip`, `LateIndex` | Fields of old late events | One with no fields may match anything. To spare a verdict whose facts have no match in its epochs [was undone](bugs/k37-spans-of-late-events.md#why-it-was-undone). |
 | `Boundary` | Late events that cross no boundary | A form that is not a plain window has one at each epoch. A twin crosses none, so counts and sums have one for twins over all their epochs. |
 | `Relocation` | Nothing | It moves only exact events in unfolded facts. The rest stay doubted. A sum that one is taken from keeps its row, unless the rest is 0 and no amount can be negative. |
 

@@ -211,11 +211,11 @@ public final class Facts {
     return slot(slot).rows().total(from, to) > 0;
   }
 
-  /** Whether any slot has a match or a change in these epochs. */
-  public boolean hasRowIn(long from, long to) {
+  /** Whether any slot has a match or a change in this epoch. */
+  public boolean hasRowIn(long epoch) {
     return Arrays.stream(slots, 0, size)
         .map(SlotFacts::rows)
-        .anyMatch(rows -> rows.firstFrom(from) < rows.firstFrom(to + 1));
+        .anyMatch(rows -> rows.firstFrom(epoch) < rows.firstFrom(epoch + 1));
   }
 
   /** Whether any slot that needs its events has one in this epoch. */

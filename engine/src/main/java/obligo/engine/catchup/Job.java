@@ -522,7 +522,7 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
           verdict == Verdict.MET
               ? ""
               : plan.reason(rule, lookups.formulaOf(row), epoch, facts, verdict),
-          isMoved ? late.basis(facts) : basisOf(row));
+          isMoved ? late.basis() : basisOf(row));
     } else {
       keepOpen(row, setAlarms(row, forecast.due(), limit), limit, !isMoved);
     }
@@ -632,7 +632,7 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
     boolean hasAllFacts =
         owner.pending().doubts().hasAny() && !lookups.isFolded(row) && !lookups.hasTotals(row);
     int delay = (int) (rows.epoch[row] - rows.anchor[row]);
-    return hasAllFacts ? Relocation.basisOf(delay, facts) : new Doubts.Basis(delay);
+    return hasAllFacts ? Relocation.basisOf(delay, rows.rule[row], facts) : new Doubts.Basis(delay);
   }
 
   private void decide(int row, Verdict verdict, String reason) {

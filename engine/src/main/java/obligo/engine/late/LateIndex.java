@@ -59,12 +59,9 @@ final class LateIndex {
             switch (matcher.matches(eventOf(late))) {
               case TRUE -> true;
               case FALSE -> false;
-              case UNKNOWN -> basis.mayHaveMatchIn().test(late.saved(), late.saved());
+              case UNKNOWN -> basis.mayHaveMatchIn().test(late.saved());
             };
-    // One with no fields stands for events that may be saved in any of its epochs.
-    Predicate<DelayedEvent> mayHoldAMatch =
-        span -> basis.mayHaveMatchIn().test(span.earliest(), span.saved());
-    return ofAnyType.hasAnyAcross(first, last, mayMatter.and(mayHoldAMatch))
+    return ofAnyType.hasAnyAcross(first, last, mayMatter)
         || (candidates != null
             && candidates.hasAnyAcross(first, last, mayMatter.and(counts).and(matches)));
   }

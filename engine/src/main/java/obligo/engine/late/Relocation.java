@@ -60,9 +60,6 @@ public final class Relocation {
   private final Set<Doubts.Moved> moved = new HashSet<>(0);
   private boolean needsCounts;
 
-  /** Whether the verdict stands if none of its matches is saved where a doubted event may be. */
-  private boolean dependsOnItsMatches;
-
   private Relocation(int delay) {
     this.delay = delay;
   }
@@ -94,10 +91,6 @@ public final class Relocation {
       return NONE;
     }
     var relocation = new Relocation(delay);
-    var withNoMatch = new Doubts.Basis(delay, (_, _) -> false, _ -> true);
-    relocation.dependsOnItsMatches =
-        verdict != Verdict.UNDECIDED
-            && !late.includes(epoch, rule.number(), trigger, verdict, withNoMatch);
     Set<Integer> slots = new HashSet<>();
     for (Formula.EventAtom atom : Boundary.movableIn(rule.source().formula())) {
       int slot = rule.slotOf(atom);
@@ -186,9 +179,8 @@ public final class Relocation {
     return needsCounts;
   }
 
-  /** Whether it is worth judging the instance by facts that have each match in its own epoch. */
   public boolean mayHelp() {
-    return needsCounts || dependsOnItsMatches || !moved.isEmpty();
+    return needsCounts || !moved.isEmpty();
   }
 
   /** Changes the facts that proved the verdict. Returns false if it has left them as they were. */
@@ -245,12 +237,14 @@ public final class Relocation {
   }
 
   /** Of a verdict from facts that have all of an instance's matches, where they are saved. */
-  public static Doubts.Basis basisOf(int delay, Facts facts) {
-    return new Doubts.Basis(delay, facts::hasRowIn, facts::hasEventIn);
+  public static Doubts.Basis basisOf(int delay, RulePlan rule, Facts facts) {
+    // Only its facts tell which keys its steps have.
+    return new Doubts.Basis(
+        delay, rule.steps().isEmpty() ? _ -> true : facts::hasRowIn, facts::hasEventIn);
   }
 
   /** Of a verdict from the facts that it has changed. */
-  public Doubts.Basis basis(Facts facts) {
-    return new Doubts.Basis(delay, facts::hasRowIn, _ -> true, moved);
+  public Doubts.Basis basis() {
+    return new Doubts.Basis(delay, moved);
   }
 }

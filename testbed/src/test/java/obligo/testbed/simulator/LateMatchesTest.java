@@ -321,6 +321,7 @@ class LateMatchesTest {
    */
   @ParameterizedTest
   @CsvSource({"b, 3", "all, 3", "b, 10000", "all, 10000"})
+  @KnownBug(value = "many-late-events", fails = "actual: .UNDECIDED, UNDECIDED, BROKEN. to")
   void norOneThatIsSavedAfterIt(String place, long storedAtAge) {
     var nodes =
         RelocationTest.cluster(

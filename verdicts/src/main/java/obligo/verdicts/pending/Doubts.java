@@ -12,21 +12,16 @@ import org.jspecify.annotations.Nullable;
 public interface Doubts {
   String REASON = "an event that it reads came late, and its time may matter";
 
-  /** A test of the epochs from one through another. */
-  interface EpochsPredicate {
-    boolean test(long first, long last);
-  }
-
   /**
    * What an owner has judged an instance by.
    *
    * @param delay its windows count from so many epochs earlier, since its trigger came late
-   * @param mayHaveMatchIn false of epochs if it has counted no event there
+   * @param mayHaveMatchIn false of an epoch if it has counted no event there
    * @param mayHaveBoundIn false of an epoch if it has bound no event there
    * @param moved the late events that it has counted in their own epochs
    */
   record Basis(
-      int delay, EpochsPredicate mayHaveMatchIn, LongPredicate mayHaveBoundIn, Set<Moved> moved) {
+      int delay, LongPredicate mayHaveMatchIn, LongPredicate mayHaveBoundIn, Set<Moved> moved) {
     public static final Basis USUAL = new Basis(0);
 
     public Basis(int delay) {
@@ -34,10 +29,10 @@ public interface Doubts {
     }
 
     public Basis(int delay, Set<Moved> moved) {
-      this(delay, (_, _) -> true, _ -> true, moved);
+      this(delay, _ -> true, _ -> true, moved);
     }
 
-    public Basis(int delay, EpochsPredicate mayHaveMatchIn, LongPredicate mayHaveBoundIn) {
+    public Basis(int delay, LongPredicate mayHaveMatchIn, LongPredicate mayHaveBoundIn) {
       this(delay, mayHaveMatchIn, mayHaveBoundIn, Set.of());
     }
   }

@@ -208,7 +208,7 @@ final class Judge {
     }
     var late =
         Relocation.of(pending, it.id.epoch(), it.delay, it.rule, it.trigger(), asSaved.verdict());
-    moved = late.applyTo(facts) ? late.basis(facts) : null;
+    moved = late.applyTo(facts) ? late.basis() : null;
     return moved == null ? asSaved : evaluator.forecast(it.formula(), it.anchor(), facts);
   }
 
@@ -220,7 +220,7 @@ final class Judge {
         moved != null
             ? moved
             : hasAllFacts
-                ? Relocation.basisOf(instance.delay, facts)
+                ? Relocation.basisOf(instance.delay, instance.rule, facts)
                 : new Doubts.Basis(instance.delay));
   }
 
