@@ -56,7 +56,7 @@ class Spoiling(unittest.TestCase):
     def assert_caught(self, *names, at=100):
         self.subscribe("last", at)
         deployment = SimpleNamespace(seats=SHAPE["nodes"], folder=self.folder, retention=6000, tokens={}, digest_secret="00c0ffee00c0ffee", business=Business(SHAPE["groups"]),
-                                     partition_of=dict.fromkeys(SHAPE["nodes"], 0))
+                                     partition_of=dict.fromkeys(SHAPE["nodes"], 0), partitions=[["log-0"]])
         self.assertEqual(set(check(deployment, self.record(), self.owed)[0].by_check), set(names))
 
 
@@ -213,6 +213,12 @@ class ChecksTest(Spoiling):
     def test_a_monitor_that_throws(self):
         self.log("12:00:01 ERROR the monitor of r0 failed")
         self.assert_caught("no-monitor-fails")
+
+    def test_a_thread_of_a_closing_replica_may_die_only_of_a_bad_disk(self) -> None:
+        self.log("12:00:01 INFO journal-0 is stopping, and its thread appender has ended: java.lang.IllegalStateException")
+        self.assert_caught("no-monitor-fails")
+        self.streams["faults"] = [{"fault": "a disk is full", "takeover": False}]
+        self.assert_caught()
 
     def test_a_restore_excuses_an_error_but_no_defect(self):
         self.streams["faults"] = [{"fault": "the log is restored", "takeover": False}]

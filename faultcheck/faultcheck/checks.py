@@ -24,7 +24,8 @@ ANSWERS = {"send": (200,), "position": (200,), "repeat": (200,), "contradict": (
 LONGEST_VERDICT = 8192  # five texts of 250 characters, each perhaps escaped in six
 LONGEST_WHOLE_TEXT = 50  # evidence may cut a longer one short
 REVOKED_S = 1
-FAILURE_IN_LOG = re.compile(r"\b(ERROR|SEVERE)\b|^Exception in thread|^java\.(lang|util)\.\w+(Exception|Error)")
+FAILURE_IN_LOG = re.compile(r"\b(ERROR|SEVERE)\b|^Exception in thread|^java\.(lang|util)\.\w+(Exception|Error)"
+                            r"|is stopping, and its thread .* has ended")  # which is only INFO, since a failed sync can cause it
 DEFECT_IN_LOG = re.compile(r"(NullPointer|IndexOutOfBounds|ClassCast|Arithmetic|NoSuchElement|ConcurrentModification)Exception"
                            r"|(Assertion|StackOverflow|OutOfMemory)Error")
 

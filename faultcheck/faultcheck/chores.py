@@ -157,9 +157,10 @@ def certificates(folder):
 
 # These name a source, a sink or a site that the plain shop lacks, or have no body.
 REFUSED_EXAMPLES = {"/v1/nodes/a/events": 404, "/v1/nodes/b/skip": 404, "/v1/nodes/b/topic": 404, "/v1/sinks/verdicts": 404,
-                    "/v1/sites/west/lost": 400, "/v1/deployment": 400}
+                    "/v1/nodes/c/writers/web-1": 404, "/v1/sites/west/lost": 400, "/v1/deployment": 400}
 SOURCES = {"sources": [{"from": "http", "at": "a", "time": "arrival"},
-                       {"from": "kafka", "at": "b", "topic": "b", "properties": "kafka.properties", "time": "record", "lateness": "1s"}],
+                       {"from": "kafka", "at": "b", "topic": "b", "properties": "kafka.properties", "time": "record", "lateness": "1s"},
+                       {"from": "http", "at": "c", "time": "/ts", "writers": ["web-1"], "exact": True}],
            "sinks": [{"to": "kafka", "topic": "verdicts", "properties": "kafka.properties"}]}
 SITES = {"a": "east", "log-0": "east", "b": "north", "log-1": "north", "c": "west", "log-2": "west"}
 
@@ -193,7 +194,8 @@ def describe_what_was_refused(folder: Path, api: dict) -> None:
         (shop.workload / "sources.json").write_text(json.dumps(SOURCES))
         (shop.workload / "kafka.properties").write_text(f"bootstrap.servers=127.0.0.1:{silent_broker.getsockname()[1]}")
         with shop:
-            for name, route in [("a", "/v1/nodes/a/events"), ("b", "/v1/nodes/b/skip"), ("log-0", "/v1/sinks/verdicts")]:
+            for name, route in [("a", "/v1/nodes/a/events"), ("b", "/v1/nodes/b/skip"), ("c", "/v1/nodes/c/writers/web-1"),
+                                ("log-0", "/v1/sinks/verdicts")]:
                 expect_success(shop, name, api, route)
             plan = shop.plan()
             expect_success(shop, "a", api, "/v1/deployment", plan)

@@ -27,7 +27,8 @@ class Wait:
         """A proof is sent before it is saved, so a verdict that came soon after the one is not late by the other."""
         if self.is_proven and not overdue(self.owed.provable_at, self.heard_at, spell, GRACE_S):
             return False
-        return overdue(self.owed_from, self.heard_at, spell, GRACE_S)
+        return overdue(self.owed_from, self.heard_at, spell, GRACE_S) and overdue(
+            self._deadlines.proof_left(self._rule, self.instance, self.owed.allowed, spell["at"]), self.heard_at, spell, GRACE_S)
 
 
 def long_waits(business, record, trace, owed, first_heard):

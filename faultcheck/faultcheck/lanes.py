@@ -3,6 +3,7 @@
 import itertools
 import json
 import random
+import re
 import threading
 from typing import Any, Sequence
 
@@ -11,7 +12,7 @@ from .web import Caller
 
 BETWEEN_CHANGES_S = (3, 9)
 BETWEEN_TRIES_S = 0.2
-LANE_IN_LOG = "Starting a lane"
+LANE_IN_LOG = re.compile(r"Starting a lane as router (\d+) of (\d+)")
 
 
 class LaneSetter(threading.Thread):
@@ -43,7 +44,7 @@ class LaneSetter(threading.Thread):
 
 
 def check_lanes(deployment: Any, record: Any, violations: Any) -> None:
-    """A run in which no lane started would pass for a test of lanes."""
+    """Every hub must have started each number of lanes that was set, or the run did not test it."""
     settings = record.read("lanes")
     for setting in settings:
         is_set = (
@@ -52,5 +53,10 @@ def check_lanes(deployment: Any, record: Any, violations: Any) -> None:
         if not is_set and setting["status"] not in TRY_AGAIN:
             violations.add("answers-as-documented", str(setting))
     logs = (log.read_text(errors="replace") for log in deployment.folder.glob("logs/*.log"))
-    if settings and not any(LANE_IN_LOG in log for log in logs):
+    started = {(int(router), int(of)) for log in logs for router, of in LANE_IN_LOG.findall(log)}
+    if settings and not started:
         violations.add("lanes-start", "lanes were asked for, and no hub's log tells of one")
+    for count in sorted({setting["lanes"] for setting in settings if setting["status"] == 200}):
+        routers = len(deployment.partitions) * int(count) if count.isdigit() else 0
+        if lacking := [n for n in range(1, routers + 1) if (n, routers) not in started]:
+            violations.add("lanes-start", f"no log tells of the routers {lacking} of {routers}")

@@ -43,9 +43,13 @@ def reigns(record, business):
               for rule in business.changing_rules(version))]
 
 
-def without_lost(batches, gap):
-    first, last = (gap["epoch"], gap["offset"]), last_epoch_of(gap)
-    return [*(b for b in batches if (b["epoch"], b["offset"]) < first), gap, *(b for b in batches if b["epoch"] > last)]
+def without_lost(batches: dict[str, list], gaps: list) -> dict[str, list]:
+    """Each node's batches, with the gaps that its ledger declared after a loss in place of those that they cover."""
+    left = dict(batches)
+    for gap in (entry["gap"] for entry in gaps):
+        first, last, own = (gap["epoch"], gap["offset"]), last_epoch_of(gap), left[gap["node"]]
+        left[gap["node"]] = [*(b for b in own if (b["epoch"], b["offset"]) < first), gap, *(b for b in own if b["epoch"] > last)]
+    return left
 
 
 class Gaps:
@@ -80,9 +84,7 @@ class Oracle:
         self._faults = [(fault, self._lacking(sent, fault)) for fault in record.read("faults")]
         self.reigns, self._abandonments, self._after_losses = reigns(record, business), abandonments(record), None
         if gaps := record.read("gaps"):
-            batches = dict(batches)
-            for gap in (entry["gap"] for entry in gaps):
-                batches[gap["node"]] = without_lost(batches[gap["node"]], gap)
+            batches = without_lost(batches, gaps)
             self._after_losses = View(Trace(groups, batches, business.first_epoch),
                                       {node: [0] * len(kept) for node, kept in batches.items()})
         self.events = sum(len(entry["batch"]["events"]) for entries in sent.values() for entry in entries)
