@@ -1167,7 +1167,7 @@ components:
         troubles: {$ref: "#/components/schemas/Troubles"}
         costly: {$ref: "#/components/schemas/CostlyRules"}
         journals_kept_for:
-          description: The nodes and partitions that hold back the trimming of every journal, the furthest back first.
+          description: The nodes and partitions that hold back the trimming of the journals that their rules can read, the furthest back first.
           type: array
           items:
             type: object
@@ -1439,7 +1439,7 @@ components:
         unlogged_ms: {type: integer, format: int64, description: How long its oldest record has waited for the log's acknowledgement.}
         open_instances: {type: integer, format: int64}
         logged: {type: boolean}
-        need: {type: [object, "null"], description: What it has every journal keep., properties: {from_epoch: {type: integer, format: int64}, why: {type: string}}}
+        need: {type: [object, "null"], description: What the journals that it can read must keep for it., properties: {from_epoch: {type: integer, format: int64}, why: {type: string}}}
         source: {$ref: "#/components/schemas/Source"}
         costly: {$ref: "#/components/schemas/ByRule", description: Instances that are late because of what their rule costs.}
         waits:

@@ -137,7 +137,7 @@ class SinkHistoryTest {
 
   @Test
   void aSinkThatBeginsAgainLeavesNothingOutForAnEarlierRestore() throws Exception {
-    WrittenTopic topic = create("again");
+    WrittenTopic topic = create("anew");
     run(topic, Start.PLAIN, broken(0, "x"), broken(1, "y"));
     run(topic, Start.AFTER_A_RESTORE, broken(0, "x"), broken(1, "y"));
     dropAll(topic);
