@@ -29,4 +29,10 @@ Another model ran `backtest` on 28 layouts of 600 paid sales, before and after t
 | A last file of one record, at the time of the one before | nothing covered | Spans that only touch are not side by side |
 | `20300130-a` and `20300131-a` beside another host's | nothing covered, since each file had its own stem | A stem ends at a date |
 
-**What is left.** Two writers' logs that share under half their time still pass for one, and so do those of hosts that are only a number after a date, as in `log-2030-01-31-1`. The rotated files of hosts that are named as `web-1-1` and `web-1-2` cover nothing until they are joined.
+## What is left
+
+Two writers' logs that share under half their time still pass for one, and so do those of hosts that are only a number after a date, as in `log-2030-01-31-1`. The rotated files of hosts that are named as `web-1-1` and `web-1-2` cover nothing until they are joined.
+
+`ParallelLogsTest.norDoesOneThatSharesUnderHalfOfIt` shows the first, as **shifted-logs**. Names and times cannot decide it. `web1` from 0 to 35 s and `web2` from 25 to 60 s may be two hosts' logs, or one writer's successive exports, and two logs that share no time at all look just like a rotation. To say `undecided` for both would leave every series of exports with no verdicts.
+
+Comparing the records of the shared time would narrow it, since overlapping exports agree there. That was not built. It takes another reading of each file, and one mistake takes all verdicts from a whole series. Files that are named after listed writers need no guess.

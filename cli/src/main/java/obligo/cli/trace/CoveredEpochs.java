@@ -37,7 +37,7 @@ record CoveredEpochs(
 
   /** The first that the files of every writer cover from its start. */
   long firstWhole() {
-    long wholeMs = allBeginMs((file, frayedMs) -> file.earliestMs() + frayedMs);
+    long wholeMs = allBeginMs(RecordFile::wholeFromMs);
     return Math.max(firstBegun(), offset.hasPast() ? times.epochAt(wholeMs - 1) + 1 : 0);
   }
 

@@ -88,7 +88,7 @@ final class LatenessReport {
           "  a gap from %s to %s, since a file may be missing between %s and %s. If none is, join them%n"
               .formatted(
                   Instant.ofEpochMilli(each.earlier().latestMs()),
-                  Instant.ofEpochMilli(each.later().earliestMs()),
+                  Instant.ofEpochMilli(each.later().begunMs()),
                   each.earlier().path(),
                   each.later().path()));
     }

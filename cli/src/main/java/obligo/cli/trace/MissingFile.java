@@ -36,7 +36,7 @@ record MissingFile(RecordFile earlier, RecordFile later) {
   }
 
   private static List<RecordFile> sorted(List<RecordFile> files) {
-    return files.stream().sorted(Comparator.comparingLong(RecordFile::earliestMs)).toList();
+    return files.stream().sorted(Comparator.comparingLong(RecordFile::begunMs)).toList();
   }
 
   /** A name can be read in two ways, and a file that is missing by either counts. */
@@ -68,7 +68,7 @@ record MissingFile(RecordFile earlier, RecordFile later) {
     Stream.Builder<MissingFile> holes = Stream.builder();
     RecordFile furthest = null;
     for (RecordFile next : files) {
-      if (furthest != null && next.earliestMs() > furthest.latestMs() + 1) {
+      if (furthest != null && next.begunMs() > furthest.latestMs() + 1) {
         holes.add(new MissingFile(furthest, next));
       }
       furthest = furthest == null || next.latestMs() > furthest.latestMs() ? next : furthest;
@@ -77,8 +77,8 @@ record MissingFile(RecordFile earlier, RecordFile later) {
   }
 
   private boolean liesWithin(List<RecordFile> sorted) {
-    return sorted.getFirst().earliestMs() <= earlier.latestMs()
-        && sorted.getLast().earliestMs() >= later.earliestMs();
+    return sorted.getFirst().begunMs() <= earlier.latestMs()
+        && sorted.getLast().begunMs() >= later.begunMs();
   }
 
   /** As {@code export1} and {@code export2} are, which could also be two writers' logs. */
@@ -90,7 +90,7 @@ record MissingFile(RecordFile earlier, RecordFile later) {
 
   BadLines.Span span() {
     return new BadLines.Span(
-        earlier.latestMs() - earlier.frayedMs() + 1, later.earliestMs() + later.frayedMs() - 1);
+        earlier.latestMs() - earlier.frayedMs() + 1, later.wholeFromMs(later.frayedMs()) - 1);
   }
 
   /** Files are numbered upwards or downwards, or named after times, with neither for the newest. */
@@ -115,7 +115,7 @@ record MissingFile(RecordFile earlier, RecordFile later) {
     if (!isDay && (!areAlike || earlier.writer().matches(".*-\\d\\d-\\d\\d\\.\\d+"))) {
       return false;
     }
-    long holeMs = later.earliestMs() - earlier.latestMs();
+    long holeMs = later.begunMs() - earlier.latestMs();
     Duration longest = Duration.ofMillis(Math.max(lengthMs(earlier), lengthMs(later)));
     return ((isDay || other.isEmpty()) && holeMs < period.shortest().toMillis())
         || NamedPeriod.of(other, later).filter(it -> period.isJustBefore(it, longest)).isPresent();
@@ -131,7 +131,7 @@ record MissingFile(RecordFile earlier, RecordFile later) {
   }
 
   private static long lengthMs(RecordFile file) {
-    return file.latestMs() - file.earliestMs();
+    return file.latestMs() - file.begunMs();
   }
 
   private static String digitsOf(RecordFile file, String stem) {

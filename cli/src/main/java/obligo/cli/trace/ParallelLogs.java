@@ -25,13 +25,12 @@ final class ParallelLogs {
 
     /** The files of one log share no more than their frayed ends. */
     static List<Span> ofEachFile(List<RecordFile> log) {
-      return log.stream()
-          .map(
-              file ->
-                  new Span(
-                      Math.max(file.begunMs(), file.earliestMs() + file.frayedMs()),
-                      file.latestMs() - file.frayedMs()))
-          .toList();
+      return log.stream().map(Span::of).toList();
+    }
+
+    private static Span of(RecordFile file) {
+      long frayedMs = file.canShow(file.frayedMs()) ? file.frayedMs() : 0;
+      return new Span(file.wholeFromMs(frayedMs), file.latestMs() - frayedMs);
     }
 
     /** Files that follow each other may overlap a little too. */

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param begunMs that of its first line if only a few stragglers are earlier, and else the earliest
  * @param latestMsByNode lacks the nodes of which it says nothing
  * @param disorderMs how far any record is behind the latest one before it
+ * @param latenessMs the disorder that its source expects of a log
  */
 record RecordFile(
     Path path,
@@ -45,6 +46,7 @@ record RecordFile(
     Map<Integer, Long> latestMsByNode,
     Map<YearMonth, Long> firstLineByMonth,
     long disorderMs,
+    long latenessMs,
     BadLines bad) {
   private static final String ROTATION = "(^(19|20)\\d\\d-\\d\\d|[-._][0-9]).*";
   private static final String DATE_OR_COUNT = "[-._]?(19|20)\\d\\d\\D?\\d\\d.*|\\.\\d+$";
@@ -102,15 +104,22 @@ record RecordFile(
                 latestMsByNode,
                 firstLineByMonth,
                 disorderMs,
+                source.timing().latenessMs(),
                 bad));
   }
 
   /**
    * For so long at either end, some records may lie in the log's neighbouring file. One that is out
-   * of order by half its length was not written as time passed, and so was not cut from a log.
+   * of order by half its length, and by more than the lateness, was not written as time passed, and
+   * so was not cut from a log.
    */
   long frayedMs() {
-    return canShow(disorderMs) ? disorderMs : 0;
+    return canShow(disorderMs) || disorderMs <= latenessMs ? disorderMs : 0;
+  }
+
+  /** A straggler does not show that the file has the rest of its time. */
+  long wholeFromMs(long frayedMs) {
+    return Math.max(begunMs, earliestMs + frayedMs);
   }
 
   boolean canShow(long someDisorderMs) {

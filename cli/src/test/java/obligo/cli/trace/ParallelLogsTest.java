@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import obligo.cli.author.BacktestCommand;
 import obligo.formats.Json;
+import obligo.golden.KnownBug;
 import obligo.language.WorkloadFolder;
 import obligo.model.EpochOffset;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,16 @@ class ParallelLogsTest {
     }
 
     assertVerdicts(verdicts);
+  }
+
+  /** The same files could be one writer's exports, as above, whose verdicts these would be. */
+  @Test
+  @KnownBug(
+      value = "shifted-logs",
+      fails = "assertVerdicts: .*actual: ..broken., .broken., .broken..")
+  void norDoesOneThatSharesUnderHalfOfIt() throws IOException {
+    oneWritersLogVouchesForNoOthersTime(
+        "'any'", "web1 0 35, web2 25 60", "undecided broken undecided");
   }
 
   @Test

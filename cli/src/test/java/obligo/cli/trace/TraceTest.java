@@ -276,6 +276,37 @@ class TraceTest {
   }
 
   @Test
+  void soIsAllOfOneThatIsOutOfOrderByHalfItsLengthAndWithinTheLateness() throws IOException {
+    write("trace/till.jsonl", line("sale", 1, 1000));
+    write("trace/bank.jsonl", ticks(2000, 0, 3000));
+
+    assertThat(backtest()).containsExactly("10.0 undecided");
+  }
+
+  @Test
+  @KnownBug(value = "short-log", fails = "10.0 broken")
+  void orBeyondIt() throws IOException {
+    write("trace/till.jsonl", line("sale", 1, 1000));
+    write("trace/bank.jsonl", ticks(3000, 0, 5000));
+
+    assertThat(backtest()).containsExactly("10.0 undecided");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOldStragglerCoversNoTimeBeforeItsFile(boolean followsAMissingOne) throws IOException {
+    if (followsAMissingOne) {
+      write("trace/bank/log.2.jsonl", ticks(0, 20_000));
+    }
+    write("trace/till.jsonl", line("sale", 1, 30_000) + line("sale", 2, 65_000));
+    write(
+        "trace/bank/log.jsonl",
+        ticks(LongStream.range(60, 80).map(it -> 1000 * it).toArray()) + ticks(0));
+
+    assertThat(backtest()).containsExactly("300.0 undecided", "650.0 broken");
+  }
+
+  @Test
   void anExportThatIsNotSortedByTimeIsWholeAtItsEnds() throws IOException {
     write("trace/till.jsonl", line("sale", 1, 0) + line("sale", 2, 18_000));
     write("trace/bank.jsonl", ticks(20_000, 0, 10_000));
