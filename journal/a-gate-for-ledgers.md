@@ -52,7 +52,7 @@ Epochs with no events are now always taken. In `OverloadGateTest`, at about twic
 
 A probe now stays open, and says how far its node is. That ended [refusals in vain](bugs/a-node-that-fell-silent-ahead.md). Three things failed on the way:
 
-- **To probe every awaited node.** Under a slow hub all owners did so at once, for every member of their groups. An owner now probes a sample of about 16, those known to be late first. So it can be refused in vain, for up to 90 s, if the sample misses a node that has stopped.
+- **To probe every awaited node.** Under a slow hub all owners did so at once, for every member of their groups. An owner now probes a sample of about 16, those known to be late first. So it can be refused in vain, for up to 90 s, if the sample misses a node that has stopped. `BackpressureTest.norDoesOneOfTwenty` shows it, as **unprobed-node**.
 - **Probes of 200 epochs, sent when needed.** They queue at the slow hub like all else, and were out of date when they came back.
 - **To call a node stopped after 1 s.** Two full nodes that await each other then hid each other's overflow before either ledger had insisted for its 2 s, and got 212 epochs of 500 through. It is now 3 s.
 

@@ -62,7 +62,7 @@ One waited for a silent node that it did not need, which a horizon allows.
 
 - **One judgement still cannot be interrupted.** In the heap a horizon bounds it, but for one huge epoch. A stored instance reads all its open steps each time, at 10 µs each in the simulator and about 25 on real processes. With their node silent for 17 s, 72,000 had piled up, and each epoch took 0.5 s.
   A horizon in the store would have to hold back the journals and ask again. Giving each span of matches a row of its own would be better, and changes the format.
-- An instance with a horizon is late by its steps' window, and while a node that its span needs is silent.
+- An instance with a horizon is late by its steps' window, and while a node that its span needs is silent. `HorizonTest` shows the second, as **many-steps**.
 - The obligation of a step that is done stays in its settler's store until its window ends.
 - A `distinct` keeps each different value. An aggregate whose window slides further than a quarter of its length keeps a row for each epoch and node.
 - Only instances in the heap get totals from a settler, and only about one node. Each new batch reads the key's past again.

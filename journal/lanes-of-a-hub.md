@@ -64,7 +64,7 @@ In the simulator, 120 runs with 1,271 faults and lanes that kept changing held e
 - **This workload is still not on time,** since one verdict in a hundred takes over 579 ms. With 100 nodes and no saturated thread that figure is 489.
 - **The simulator's prices flatter the joining thread.** It was charged 0.4 of a core, and took 0.6 to 1.0 on a machine that was overloaded. Half of that is answering open batches, about 100,000 times a second, mostly with silence.
 - **The first lane begins under load.** Until their windows end, the hub's own batches keep their feeds, so nodes feed twice for some seconds. An instance that is stored for days at a group of up to eight keeps its first router's feed as long.
-- **A cluster that restarts begins without lanes,** unless an operator has set them.
+- **A cluster that restarts begins without lanes,** unless an operator has set them. `LanesTest` shows it, as **lanes-anew**.
 - **A process still has one thread for its links,** which now has all the packets that the routers can take.
 
 ## Thousands of nodes

@@ -47,7 +47,7 @@ A store takes some tens of thousands of instances a second, and a ledger can sta
 
 Our first try called a node stopped after 30 s without an answer, and began to count anew. But a slow one in the simulator answered only about every 40 s, and fell 6,000 epochs behind with no refusal.
 
-We thought of refusing as soon as the heap is short. That gains other rules nothing, since their events come in the same batches, and it would refuse a ledger during every long catch-up.
+We thought of refusing as soon as the heap is short. That gains other rules nothing, since their events come in the same batches, and it would refuse a ledger during every long catch-up. `OutrunStoresTest` shows that they are late, as **outrun-store**.
 
 **The store is no faster.** The reproduction of H5 with 400 rules would have to store 62 million instances in 75 s to take all its holds. It passes by its other condition, a refusal for want of room.
 

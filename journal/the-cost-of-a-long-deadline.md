@@ -49,7 +49,7 @@ The first six were built together, so their single gains are read from the count
 | the node that each event names, among 24 | 51.0 | 61.3 | 270 | 135 | **2.2** |
 | a group of 24, where each hold is matched after 0 to 59 s | 69.7 | 45.8 | 277 | 109 | **2.4** |
 
-Where the old core was run, the checksums of the verdicts agree. The slowest verdict took 352 ms. **The aims were 1.5 times, and no more than the old core. Only the first row meets both.**
+Where the old core was run, the checksums of the verdicts agree. The slowest verdict took 352 ms. **The aims were 1.5 times, and no more than the old core. Only the first row meets both.** `LastingTrafficTest` shows a small group, as **stored-bytes**.
 
 ## What is left, and why
 

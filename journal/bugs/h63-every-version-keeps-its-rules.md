@@ -14,3 +14,5 @@ Rules that are made again are new objects. One map by identity, in `LoggedSince`
 **What was left.** To forget versions altogether needs a point before which they are gone from the log's snapshots and from subscriptions, though old verdicts still name them. Keeping each version's text, and compiling that alone, would have spared the steps, but kept a fifth of the memory.
 
 **Tests.** In `OldVersionsTest`, `rulesThatWereChangedAreNotKeptForEver` holds a change of 2,000 rules to 80 bytes for each, and `andUnderRulesThatWereCollected` has a node come back to them. Nothing was measured again on real processes.
+
+`norIsAnythingElseOfThem` shows what is left, as **H63**: 128 more changes of a single rule took 260 KB.

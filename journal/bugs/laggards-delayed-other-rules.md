@@ -22,3 +22,5 @@ The table gives the open instances of a rule about one healthy node, after 35 s 
 
 At a hub with hundreds of open batches, more than 16 lagging members still delay the other rows of those batches by their lag, and silent ones do so for up to 10 s.
 A coverage that could name early nodes as well as late ones would cure that. It needs a new format, and was not tried.
+
+`ManyLaggardsTest.norDoMore` shows it, as **many-laggards**. With 16 laggards the same case is on time.

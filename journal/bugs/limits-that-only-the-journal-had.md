@@ -39,7 +39,7 @@ A hub needs a grant for each epoch, and [longer grants were tried](u10-grants-th
 | --- | --- | --- |
 | One evaluation cannot be interrupted, and deeply nested operators at a large group [took 100 s](../outside-review.md) | **none** | twelve nested windows over 20 nodes took about 0.1 s. But `--mode faulty --seed 363764123175` takes 76 s of processor time on the default core, with no wrong verdict, and once ran out of time in a nested operator on full cores |
 | After a pause, one second has [2.3 times the usual bytes](../bytes-at-full-size.md) | `DelayAndTrafficTest.aNodeThatReturns…` | 2.2 times on the new core, and 3.0 on the default |
-| On the new core, triggers that differ only in general conditions [cost rules times events](../planner-triggers-and-keys.md) | **none** | |
+| On the new core, triggers that differ only in general conditions [cost rules times events](../planner-triggers-and-keys.md) | **none** | 2,000 such triggers and 200 events an epoch took 12 s of real time for 5 s of events. In virtual time another rule was on time, so that test was dropped |
 
 ## Mended
 

@@ -50,7 +50,7 @@ Turning the mark round, to say "known to be no repeat", would have been less cod
 
 **Tests.** `RelocationTest.norIfAnEarlierReleaseSavedItWithNoMark` has the old input as level 9's bytes. `GoldenJournalTest`, `LateGossipTest` and `SourceTermTest` have one point each.
 
-**Cost.** A count or sum that depends on a late event from before the upgrade can be `undecided`, though nothing was lost.
+**Cost.** A count or sum that depends on a late event from before the upgrade can be `undecided`, though nothing was lost. `RelocationTest.soTheyDoIfAnEarlierReleaseSavedThem` shows it, as **old-late-event**.
 
 **Limit.** By `"arrival"`, an earlier release could save a repeat as on time, as told above. Nothing that it saved tells that from a second event, so it counts as one.
 
