@@ -21,7 +21,7 @@ The first versions of those tests passed with both mistakes made on purpose. A f
 
 ## Why it was undone
 
-The tester atk-engine, a model, found a false `met` by reading the patch, and showed it in virtual time. It was not run on real processes, and no release had it.
+A model found a false `met` by reading the patch, and showed it in virtual time. It was not run on real processes, and no release had it.
 
 An instance that is taken over from the old core has a residual, and is not marked as folded. If that residual has counted a late event without fields, its facts have no match in the span, so its verdict stood. `InheritedLateMatchesTest` fails with the patch.
 

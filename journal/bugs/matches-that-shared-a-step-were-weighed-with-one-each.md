@@ -1,6 +1,6 @@
 # Matches that shared a step were weighed with one each
 
-**Found by** the tester atk-engine, a model, by reading [the wait of an instance that outgrows the heap](../an-instance-that-outgrows-the-heap.md), and shown on real processes. No release had it.
+**Found by** a model, by reading [the wait of an instance that outgrows the heap](../an-instance-that-outgrows-the-heap.md), and shown on real processes. No release had it.
 
 **How it showed.** One epoch had 25,000 payments of one shop. A stored instance read each with eight steps, all by the shop, and compared its amount. With heaps of 256 MiB it got no verdict, and `status` named its rule. The build from before the wait gave `met`.
 
