@@ -202,6 +202,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [Crossing rules and paths in the simulator](crossing-rules-and-paths.md)
 - [Leads on wrong answers](leads-on-wrong-answers.md)
 - [Checks after 0.3.0](checks-after-0-3-0.md)
+- [Old checks, and the manual's contradictions](old-checks-and-contradictions.md)
 - [Faults and overload at full size](faults-at-full-size.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Full size after 0.3.0](full-size-after-0-3-0.md)
