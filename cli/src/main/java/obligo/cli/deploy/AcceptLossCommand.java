@@ -56,7 +56,8 @@ public final class AcceptLossCommand implements Subcommand {
       throw new BadInput(
           "instances that need the lost events become undecided, unless their ledgers send them"
               + " again. Verdicts that are logged stand. A partition of the log that has"
-              + " halted never gives the verdicts that it lacks, but for long-lived instances that are still open. To go on, repeat this with --yes");
+              + " halted never gives the verdicts that it lacks, but for instances that are still"
+              + " open. To go on, repeat this with --yes");
     }
     Map<Integer, Long> losses = new ConcurrentSkipListMap<>();
     var untold = new AtomicInteger();
