@@ -1,6 +1,6 @@
 # Old checks, and the manual's contradictions
 
-A model listed the checks that were wrong, weak or flaky at 0.3.0, and the places where the manual contradicted itself. Another model went through both lists. Nobody else has reviewed these changes of checks yet.
+A model listed the checks that were wrong, weak or flaky at 0.3.0, and the places where the manual contradicted itself. Another model went through both lists. A third read the four changes of checks below and ran their unit tests, but no fault run. Only `on-time-again` excuses more than before, and only until the proof that is left was saved.
 
 ## Checks that were mended
 
