@@ -116,7 +116,7 @@ final class ControlCalls {
   void open(Store store, Deployment deployment) {
     if (seats.contains(self)) {
       boolean isRestored = !deployment.settings().incarnation().isEmpty();
-      RollCall rollCall = RollCall.of(deployment, seats, transport);
+      var rollCall = RollCall.following(cluster.seats(), transport);
       replica =
           new ControlReplica(
               cluster.seats().roster(), cluster.rulebook(), store, rollCall, isRestored);

@@ -61,7 +61,7 @@ public final class ControlReplica implements AutoCloseable {
 
   private final ControlThread thread = new ControlThread(ControlReplica::nowMs);
   private final Roster roster;
-  private final RollCall rollCall;
+  private final Supplier<RollCall> rollCall;
   private final boolean isRestored;
 
   /** The store may report a lead before it has returned the log. */
@@ -76,7 +76,7 @@ public final class ControlReplica implements AutoCloseable {
   private @Nullable ControlServer server;
 
   ControlReplica(
-      Roster roster, Rulebook first, Store store, RollCall rollCall, boolean isRestored) {
+      Roster roster, Rulebook first, Store store, Supplier<RollCall> rollCall, boolean isRestored) {
     this.rollCall = rollCall;
     this.isRestored = isRestored;
     this.roster = roster;
@@ -345,7 +345,7 @@ public final class ControlReplica implements AutoCloseable {
   }
 
   private void onceWitnessed(ControlState state, int patienceMs, Runnable task) {
-    var _ = rollCall.show(state.position(), patienceMs).thenRun(() -> run(task));
+    var _ = rollCall.get().show(state.position(), patienceMs).thenRun(() -> run(task));
   }
 
   private void serve(long term) {

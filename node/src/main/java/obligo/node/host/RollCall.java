@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import obligo.control.ControlPosition;
 import obligo.formats.ByteReader;
@@ -14,6 +15,7 @@ import obligo.formats.ByteWriter;
 import obligo.model.BadInput;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.ProcessSpec;
+import obligo.node.deployment.Seats;
 import obligo.storage.Transport;
 
 /**
@@ -38,11 +40,17 @@ record RollCall(List<String> witnesses, Transport transport) {
   /** From then on one answer will do. */
   private static final int LENIENT_AFTER_MS = 200;
 
+  /** Each is chosen afresh, since a process may have moved, or been added. */
+  static Supplier<RollCall> following(Seats seats, Transport transport) {
+    return () -> of(seats.deployment(), seats.roster().controlSeats(), transport);
+  }
+
   /**
    * Machines with a seat of the control log may go back together with it. Their other processes are
    * witnesses only in a cluster that has no other machine.
    */
-  static RollCall of(Deployment deployment, List<String> controlSeats, Transport transport) {
+  private static RollCall of(
+      Deployment deployment, List<String> controlSeats, Transport transport) {
     List<String> seated =
         controlSeats.stream().map(it -> deployment.process(it).machine()).toList();
     List<ProcessSpec> others =
