@@ -15,8 +15,8 @@ Both were right with the rule there from the start, or with the trigger on time.
 
 **Fix.** A state before the floor is unknown too, so a wrong floor can no longer give a false verdict. And the floor is never after what the match that calls for the step reads, and is earlier by a late trigger's delay. If a journal has dropped those epochs, it answers with a gap.
 
-**What is left.** Matches with one key share a step, whose floor the first to come sets. Under a rule that started at once, an earlier match from a slower node can still read before it, and so leave its instance `undecided`.
+**What is left.** Matches with one key share a step, whose floor the first to come sets. Under a rule that started at once, an earlier match from a slower node can still read before it, and so leave its instance `undecided`. That is open, as `shared-floor`: `StepFloorsTest.andItIsReadIfTheJournalHasIt` is expected to fail. A fix would have to ask again for a step that has its answers, or have every such step ask from its instance's first epoch. Neither was tried.
 
-**Tests.** `StepFloorsTest`, whose cases all failed before.
+**Tests.** `StepFloorsTest`, whose other cases all failed before.
 
 **Cost.** One more fact for each stored step that reads a state. That is not measured. No format has changed.

@@ -60,3 +60,5 @@ A `distinct` keeps each different value. Any look-back but a total was first ans
 - A settler answers in one piece for the epochs that it has not filed yet, which are usually those of the last 30 s or so. A key with millions of events there can fill either heap.
 
 All but the first and the last are by reading.
+
+One run on real processes had 900,000 past matches of one key, heaps of 256 MiB, and two instances each of a `distinct`, a `sum` with a `max`, and a `count`, all over `[-2000,700]`. Their owner worked for 80 s of processor time, gave one verdict, and ran out of heap. `status` named the first two rules in only two of twelve looks. Which of the causes above that was is not known. It is no regression: the build from before instances waited lost its owner and a settler before the window had ended. The `count` alone had its verdicts as soon as the window ended.

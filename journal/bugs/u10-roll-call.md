@@ -31,3 +31,9 @@ A larger quorum only makes S larger. For grants, S is the control log's machines
 Likewise, if every process stops before any outside the log has heard of a commit, and the log's disks go back to before it, all disks are as if the stop had come a moment sooner. Only a reader knows better, and its cursor is refused.
 
 [promises.md](../../docs/promises.md#what-is-assumed) states these as assumptions. No test puts back a control log with its memory on real machines: `ControlServerTest` and `RollCallTest` check the two halves.
+
+## After a move
+
+A model found by reading that each replica chose its witnesses once, at its start. After `move`, those could be on the control log's own machines, though other machines were there. All processes still look once a second, so this only opened that second again. It was not shown on real processes.
+
+The witnesses are now chosen for each command, from the newest deployment. That costs a few passes over the list of processes, which is not measured. `RollCallTest.aProcessThatMovesBesideTheControlLogIsNoLongerAWitness` fails if they are chosen once.

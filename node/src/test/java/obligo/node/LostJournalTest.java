@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import obligo.formats.Json;
+import obligo.golden.KnownBug;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Timetable;
 import obligo.node.host.LeaseRanks;
@@ -122,12 +123,7 @@ class LostJournalTest {
             boolean isOfTheLog = data.getFileName().toString().startsWith("log");
             Files.move(isOfTheLog ? data : data.resolve("journal-1"), Path.of(data + ".lost"));
           });
-      cluster.awaitInStatus("It has halted");
-      var accept =
-          cluster
-              .request("log-0", "/v1/accepted-loss", cluster.token)
-              .POST(BodyPublishers.noBody());
-      Await.until("the loss is accepted", () -> cluster.send(accept).statusCode() == 200);
+      acceptTheLossOfTheLog(cluster);
       save(cluster, "{'node':'a','epoch':%d,'through':%d}".formatted(first, lost - 1));
       save(cluster, "{'node':'a','epoch':%d,'events':[{'type':'ask','id':1}]}".formatted(lost));
 
@@ -136,6 +132,74 @@ class LostJournalTest {
           () -> postAtB(cluster, "?writer=w").statusCode() == 200 && !verdicts(cluster).isEmpty());
       assertThat(verdicts(cluster)).containsExactly(lost + ".0 undecided");
     }
+  }
+
+  /** It seals nothing until its second writer begins. */
+  @Test
+  @KnownBug(value = "never-sealed", fails = "actual: .* broken")
+  void andOneThatHadSealedNothing() throws IOException {
+    String source =
+        "{'from': 'http', 'at': 'b', 'time': '/ts', 'unit': 'ms', 'lateness': '100ms', 'retry': '1s', 'max_ahead': '1s', 'writers': ['w', 'v'], 'states': 'off'}";
+    String rules =
+        """
+        event ask(id: int)
+        event reply(id: int)
+        rule answered on q: ask at a expect once[0,1000] reply(id == q.id) at b
+        """;
+    Files.writeString(
+        folder.resolve("sources.json"), ("{'sources': [" + source + "]}").replace('\'', '"'));
+    long first = System.currentTimeMillis() / 100;
+    var settings = Settings.DEFAULT.withTimetable(new Timetable(first, 0, /* hasPast= */ false));
+    try (var cluster = new LocalServers(folder, settings, rules).startAll()) {
+      Await.until("b has a reply", () -> postAtB(cluster, "?writer=w").statusCode() == 200);
+      long asked = System.currentTimeMillis() / 100 + 1;
+
+      changeTheJournal(
+          cluster, ofA -> Files.move(ofA.resolveSibling("journal-1"), ofA.resolveSibling("lost")));
+      acceptTheLoss(cluster);
+      save(cluster, "{'node':'a','epoch':%d,'through':%d}".formatted(first, asked - 1));
+      save(cluster, "{'node':'a','epoch':%d,'events':[{'type':'ask','id':1}]}".formatted(asked));
+
+      Await.until(
+          "it has a verdict",
+          () ->
+              postAtB(cluster, "?writer=w").statusCode() == 200
+                  && postAtB(cluster, "?writer=v").statusCode() == 200
+                  && !verdicts(cluster).isEmpty());
+      assertThat(verdicts(cluster).getFirst()).endsWith("undecided");
+    }
+  }
+
+  @Test
+  @KnownBug(value = "cut-at-zero", fails = "says that verdicts were lost")
+  void aLogThatIsLostWithAllJournalsSaysSoToItsReaders() throws IOException {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT).startAll()) {
+      logOneVerdict(cluster);
+
+      cluster.whileAllAreStopped(
+          data -> {
+            if (data.getFileName().toString().startsWith("log")) {
+              Files.move(data, Path.of(data + ".lost"));
+              return;
+            }
+            for (String journal : List.of("journal-0", "journal-1", "journal-2")) {
+              Files.move(data.resolve(journal), Path.of(data + "." + journal));
+            }
+          });
+      acceptTheLossOfTheLog(cluster);
+      logOneVerdict(cluster);
+
+      assertThat(cluster.get("log-0", "/v1/verdicts").headers().firstValue("Obligo-Accepted-Loss"))
+          .as("says that verdicts were lost")
+          .isPresent();
+    }
+  }
+
+  private static void acceptTheLossOfTheLog(LocalServers cluster) {
+    cluster.awaitInStatus("It has halted");
+    var accept =
+        cluster.request("log-0", "/v1/accepted-loss", cluster.token).POST(BodyPublishers.noBody());
+    Await.until("the loss is accepted", () -> cluster.send(accept).statusCode() == 200);
   }
 
   @Test

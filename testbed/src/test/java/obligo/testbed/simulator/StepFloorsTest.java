@@ -11,8 +11,11 @@ import static obligo.testbed.simulator.StoringCluster.LEG;
 import static obligo.testbed.simulator.StoringCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import obligo.golden.KnownBug;
 import obligo.language.ChangeDetails;
 import obligo.model.Batch;
+import obligo.model.Verdict;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -69,9 +72,19 @@ class StepFloorsTest {
     assertThat(run.verdicts).containsExactly(MET);
   }
 
-  /** The first match to come sets the floor, and the second has its key and is earlier. */
   @Test
   void aStateBeforeTheFloorIsNotOff() {
+    assertThat(verdictsOfAMatchBeforeTheFloor()).singleElement().isIn(MET, UNDECIDED);
+  }
+
+  @Test
+  @KnownBug(value = "shared-floor", fails = "actual: .UNDECIDED. to")
+  void andItIsReadIfTheJournalHasIt() {
+    assertThat(verdictsOfAMatchBeforeTheFloor()).containsExactly(MET);
+  }
+
+  /** The first match to come sets the floor, and the second has its key and is earlier. */
+  private static List<Verdict> verdictsOfAMatchBeforeTheFloor() {
     StoringCluster run =
         startingAtOnce(rule("all", "historically[0,300] booked(ref == p.ref) at c"));
 
@@ -83,7 +96,7 @@ class StepFloorsTest {
     run.restart(B);
     run.idle(320);
 
-    assertThat(run.verdicts).singleElement().isIn(MET, UNDECIDED);
+    return run.verdicts;
   }
 
   /** The rule's instance has been stored when this returns. */
