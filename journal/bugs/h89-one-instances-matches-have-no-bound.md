@@ -61,4 +61,4 @@ A `distinct` keeps each different value. Any look-back but a total was first ans
 
 All but the first and the last are by reading.
 
-One run on real processes had 900,000 past matches of one key, heaps of 256 MiB, and two instances each of a `distinct`, a `sum` with a `max`, and a `count`, all over `[-2000,700]`. Their owner worked for 80 s of processor time, gave one verdict, and ran out of heap. `status` named the first two rules in only two of twelve looks. Which of the causes above that was is not known. It is no regression: the build from before instances waited lost its owner and a settler before the window had ended. The `count` alone had its verdicts as soon as the window ended.
+One run on real processes had 900,000 past matches of one key, heaps of 256 MiB, and two instances each of a `distinct`, a `sum` with a `max`, and a `count`, all over `[-2000,700]`. Their owner worked for 80 s of processor time, gave one verdict, and ran out of heap. `status` named the first two rules in only two of twelve looks. Which of the causes above that was is not known. It is no regression: the build from before instances waited lost its owner and a settler before the window had ended. The `count` alone had its verdicts as soon as the window ended, in both builds, and so has the `sum` alone in this one. One `distinct` alone, or the two of `sum` with `max`, waited and were named, after about 45 s of processor time. Those two ended two processes of the earlier build.
