@@ -6,7 +6,7 @@ import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.model.EpochOffset;
 import obligo.node.deployment.Timetable;
-import obligo.sources.Sources;
+import obligo.sources.settings.Sources;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

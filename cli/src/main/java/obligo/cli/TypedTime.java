@@ -10,7 +10,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.OptionalLong;
 import obligo.formats.Json;
 import obligo.model.BadInput;
-import obligo.sources.Durations;
+import obligo.sources.settings.Durations;
 
 /** A time as somebody types it after an option. */
 public final class TypedTime {

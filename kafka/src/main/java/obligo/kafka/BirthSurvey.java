@@ -9,11 +9,11 @@ import java.util.stream.IntStream;
 import obligo.formats.DurableFiles;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
-import obligo.sources.OffsetsAtBirth;
-import obligo.sources.ReadMessages;
-import obligo.sources.Source;
-import obligo.sources.Sources;
-import obligo.sources.TopicPost;
+import obligo.sources.settings.Source;
+import obligo.sources.settings.Sources;
+import obligo.sources.topics.OffsetsAtBirth;
+import obligo.sources.topics.ReadMessages;
+import obligo.sources.topics.TopicPost;
 import org.apache.kafka.common.KafkaException;
 
 /** A program that writes a new cluster's {@link OffsetsAtBirth}. Commands lack Kafka's jars. */

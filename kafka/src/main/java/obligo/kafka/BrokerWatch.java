@@ -2,7 +2,7 @@ package obligo.kafka;
 
 import java.util.stream.IntStream;
 import obligo.model.BadInput;
-import obligo.sources.TopicPost;
+import obligo.sources.topics.TopicPost;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;

@@ -6,8 +6,8 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import obligo.sources.TopicPost;
-import obligo.sources.TopicPost.Message;
+import obligo.sources.topics.TopicPost;
+import obligo.sources.topics.TopicPost.Message;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 

@@ -17,7 +17,7 @@ import obligo.kafka.EqualTriggers.Pair;
 import obligo.kafka.Instances.Instance;
 import obligo.model.BadInput;
 import obligo.model.Schema;
-import obligo.sources.Topic;
+import obligo.sources.settings.Topic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;

@@ -21,7 +21,7 @@ import obligo.formats.LogPosition;
 import obligo.formats.VerdictQuery;
 import obligo.kafka.VerdictBlocks.Block;
 import obligo.model.BadInput;
-import obligo.sources.Sink;
+import obligo.sources.settings.Sink;
 import obligo.storage.state.ScratchMap;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.Producer;

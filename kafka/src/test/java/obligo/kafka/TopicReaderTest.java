@@ -3,7 +3,7 @@ package obligo.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Set;
-import obligo.sources.TopicPost.Trouble;
+import obligo.sources.topics.TopicPost.Trouble;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.SslAuthenticationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;

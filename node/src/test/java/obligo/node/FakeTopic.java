@@ -6,8 +6,8 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.util.ArrayList;
 import java.util.List;
 import obligo.node.host.JournalReplica;
-import obligo.sources.TopicPosition;
-import obligo.sources.TopicPost;
+import obligo.sources.topics.TopicPosition;
+import obligo.sources.topics.TopicPost;
 
 /** A topic of one partition, which it posts to a node as the connector would. */
 final class FakeTopic {

@@ -18,7 +18,7 @@ import obligo.language.Amendment;
 import obligo.language.RuleFile;
 import obligo.language.Rulebook;
 import obligo.node.host.ControlReplica;
-import obligo.sources.RecordCounts;
+import obligo.sources.batches.RecordCounts;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;

@@ -5,6 +5,7 @@ import java.util.stream.LongStream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.EpochTimes;
+import obligo.sources.records.SourceRecord;
 
 /**
  * When a source began to watch: when it first served. If it expects history, that is at the
@@ -39,7 +40,7 @@ public final class FirstWatch {
     times = context.source().times();
   }
 
-  void beginsBy(long timeMs) {
+  public void beginsBy(long timeMs) {
     fromMs = fromMs == 0 ? timeMs : Math.min(fromMs, timeMs);
   }
 
@@ -49,14 +50,14 @@ public final class FirstWatch {
   }
 
   /** No epoch has ended yet, and some partition's producers are known to be heard from then on. */
-  void ticksBeginAt(long timeMs) {
+  public void ticksBeginAt(long timeMs) {
     if (mayHaveMissedTicks) {
       ticksFromMs = Math.max(ticksFromMs, timeMs);
     }
   }
 
   /** Whether it waits for some exact writer to say when that begins. */
-  boolean isUndecided() {
+  public boolean isUndecided() {
     return fromMs == SourceState.UNTIL_TOLD_MS;
   }
 
@@ -65,12 +66,12 @@ public final class FirstWatch {
     return Math.max(fromMs, ticksFromMs);
   }
 
-  boolean hasAnUnknownPast() {
+  public boolean hasAnUnknownPast() {
     return fromMs > 0;
   }
 
   /** A post has been saved, whose writer had nothing more to send until then, or 0. */
-  void saw(List<SourceRecord> records, long untilMs, long nextEpoch) {
+  public void saw(List<SourceRecord> records, long untilMs, long nextEpoch) {
     records.forEach(record -> saw(record, nextEpoch));
     stated(untilMs, nextEpoch);
   }

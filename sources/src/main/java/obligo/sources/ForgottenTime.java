@@ -9,21 +9,21 @@ import obligo.model.EpochTimes;
  * may be a repeat, which other nodes have counted already. So may one that came by arrival in an
  * outage, with no id or key, and one of a topic that has replaced another.
  */
-final class ForgottenTime {
+public final class ForgottenTime {
   private static final int TAG = 9;
   private static final String KEY = "";
 
   final SavedMap<Long> saved =
       new SavedMap<>(TAG, (timeMs, out) -> out.writeVarint(timeMs), ByteReader::readVarint);
 
-  void extendTo(long timeMs) {
+  public void extendTo(long timeMs) {
     if (timeMs > untilMs()) {
       saved.put(KEY, timeMs);
     }
   }
 
   /** The first epoch that has no such time. */
-  long beforeEpoch(EpochTimes times) {
+  public long beforeEpoch(EpochTimes times) {
     return untilMs() == 0 ? Long.MIN_VALUE : times.epochAt(untilMs() - 1) + 1;
   }
 

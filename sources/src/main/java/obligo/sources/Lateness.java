@@ -4,13 +4,15 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.sources.records.SourceRecord;
+import obligo.sources.settings.Source;
 
 /**
  * How long a source waits before it seals. That is what {@code sources.json} says, until two posts
  * have had late events within some minutes. It is then twice the worst delay of the last five to
  * ten minutes, up to a ceiling. It goes back once no event has needed more for that long.
  */
-final class Lateness {
+public final class Lateness {
   private static final long PERIOD_MS = 300_000;
   private static final int LATE_POSTS_TO_WIDEN = 2;
 
@@ -46,7 +48,7 @@ final class Lateness {
     this.timing = timing;
   }
 
-  long ms() {
+  public long ms() {
     return latePosts < LATE_POSTS_TO_WIDEN
         ? timing.latenessMs()
         : Math.clamp(

@@ -10,7 +10,24 @@ import obligo.model.Batch;
 import obligo.model.DelayedEvent;
 import obligo.model.EpochTimes;
 import obligo.model.Position;
-import obligo.sources.NoRoomForRecords.Kind;
+import obligo.sources.batches.Batcher;
+import obligo.sources.batches.LateEvent;
+import obligo.sources.batches.NoRoomForRecords;
+import obligo.sources.batches.NoRoomForRecords.Kind;
+import obligo.sources.batches.RecordCounts;
+import obligo.sources.records.RefusedPost;
+import obligo.sources.records.SourceRecord;
+import obligo.sources.settings.SourceSettings;
+import obligo.sources.settings.Timestamps;
+import obligo.sources.topics.Offsets;
+import obligo.sources.topics.Sighting;
+import obligo.sources.writers.Doubts;
+import obligo.sources.writers.ExactWriters;
+import obligo.sources.writers.Frontiers;
+import obligo.sources.writers.RefusedToken;
+import obligo.sources.writers.WriterPolicy;
+import obligo.sources.writers.WriterPosition;
+import obligo.sources.writers.WritersClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,7 +106,7 @@ public final class LiveSource {
       this(writer, records, arrivedMs, untilMs, declaresGap, false, null);
     }
 
-    Post with(List<SourceRecord> others, SourceRecord.@Nullable Id otherKey) {
+    public Post with(List<SourceRecord> others, SourceRecord.@Nullable Id otherKey) {
       return new Post(
           writer,
           others,
@@ -132,12 +149,12 @@ public final class LiveSource {
     }
 
     /** How far its writer has come, if it states that time. */
-    long reachedBy(long statedMs) {
+    public long reachedBy(long statedMs) {
       return Math.max(0, statedMs - overtakesMs);
     }
 
     /** The greatest time in its records, or 0. */
-    long newestMs() {
+    public long newestMs() {
       long newestNs = 0;
       for (SourceRecord record : records) {
         newestNs = Math.max(newestNs, record.timeNs());
@@ -259,14 +276,14 @@ public final class LiveSource {
    * an entry, since what it repeats may not be saved yet.
    *
    * @throws NoRoomForRecords which needs no call of {@link #refused}
-   * @throws OutOfTurn likewise
+   * @throws obligo.sources.writers.OutOfTurn likewise
    */
   public Batcher.Placed take(Post post, long nowMs) {
     return take(post, nowMs, () -> {});
   }
 
   /** What {@code onPlaced} changes of the position is saved with the post. */
-  Batcher.Placed take(Post sent, long nowMs, Runnable onPlaced) {
+  public Batcher.Placed take(Post sent, long nowMs, Runnable onPlaced) {
     advanceTo(nowMs);
     Post post = writers.admit(sent, nowMs);
     Batcher.Placed placed =
@@ -379,8 +396,8 @@ public final class LiveSource {
     return LateEvent.allOf(placed, writers.delayedEpochs(), state.context);
   }
 
-  /** For {@link StrandedEvents}, which count as saved already, and were no writer's delay. */
-  Batcher.Placed takeAgain(List<SourceRecord> records, int rank, long nowMs) {
+  /** For {@code StrandedEvents}, which count as saved already, and were no writer's delay. */
+  public Batcher.Placed takeAgain(List<SourceRecord> records, int rank, long nowMs) {
     Batcher.Placed placed = batcher.place(records, rank, stampMs(), _ -> {});
     state.count(new RecordCounts(0, placed.counts().late(), 0, 0));
     state.lastLateMs = nowMs;
@@ -388,7 +405,7 @@ public final class LiveSource {
   }
 
   /** An entry without events, for what has changed of some partitions. */
-  Batcher.Placed noteOffsets(List<String> partitions, long nowMs) {
+  public Batcher.Placed noteOffsets(List<String> partitions, long nowMs) {
     advanceTo(nowMs);
     return state.entryOf(batcher.placeNothing(stampMs()), partitions);
   }
@@ -423,7 +440,7 @@ public final class LiveSource {
   }
 
   /** It reads another topic from its start, which may be a copy of the last. */
-  void noteThatAllMayComeAgain(long nowMs) {
+  public void noteThatAllMayComeAgain(long nowMs) {
     noteThatItMayHaveForgottenRecords(
         Math.max(nowMs, state.source.times().startMs(batcher.firstEmptyEpoch())));
     batcher.doubtAnswers();
@@ -469,7 +486,7 @@ public final class LiveSource {
 
   /**
    * It goes by these settings, which its next entry says. A gap covers all that was read by others,
-   * and what a writer may still have on its way. A topic keeps the rest, for a {@link
+   * and what a writer may still have on its way. A topic keeps the rest, for a {@code
    * FormerReading}. But its stragglers are not waited for as long as a former lateness promised.
    */
   public void noteSettings(
@@ -497,7 +514,7 @@ public final class LiveSource {
 
   /**
    * Promises to pass no record over that has one of so many types, which its next entry says.
-   * Returns how far it has done so, as {@link PassedOverTypes}.
+   * Returns how far it has done so, as {@code PassedOverTypes}.
    */
   public Map<Integer, Long> expectTypes(int types) {
     state.expectedTypes.raiseTo(types);
@@ -654,69 +671,69 @@ public final class LiveSource {
     return state.source.isOfATopic();
   }
 
-  Predicate<SourceRecord> repeatsAmong(List<SourceRecord> records) {
+  public Predicate<SourceRecord> repeatsAmong(List<SourceRecord> records) {
     return batcher.repeatsAmong(records);
   }
 
-  boolean isRepeat(SourceRecord.Id id) {
+  public boolean isRepeat(SourceRecord.Id id) {
     return batcher.isRepeat(id);
   }
 
-  Optional<String> aboutLag() {
+  public Optional<String> aboutLag() {
     return state.writersClock.aboutLag(latenessMs());
   }
 
-  long writersTimeMs(long clockMs) {
+  public long writersTimeMs(long clockMs) {
     return state.writersTimeMs(clockMs);
   }
 
-  WritersClock writersClock() {
+  public WritersClock writersClock() {
     return state.writersClock;
   }
 
-  SourceContext context() {
+  public SourceContext context() {
     return state.context;
   }
 
-  SettingsByTime settings() {
+  public SettingsByTime settings() {
     return settings;
   }
 
-  FirstWatch firstWatch() {
+  public FirstWatch firstWatch() {
     return state.firstWatch;
   }
 
-  Offsets offsets() {
+  public Offsets offsets() {
     return state.offsets;
   }
 
-  Sighting sighting() {
+  public Sighting sighting() {
     return state.sighting.view().getOrDefault("", Sighting.NONE);
   }
 
-  void noteSighting(Sighting sighting) {
+  public void noteSighting(Sighting sighting) {
     if (!sighting.equals(sighting())) {
       state.sighting.put("", sighting);
     }
   }
 
-  Frontiers frontiers() {
+  public Frontiers frontiers() {
     return state.frontiers;
   }
 
-  Doubts doubts() {
+  public Doubts doubts() {
     return state.doubts;
   }
 
-  long sealedUntilMs() {
+  public long sealedUntilMs() {
     return state.sealedUntilMs();
   }
 
-  long latenessMs() {
+  public long latenessMs() {
     return writers.latenessMs();
   }
 
-  long unsealedEvents() {
+  public long unsealedEvents() {
     return batcher.unsealedEvents();
   }
 }

@@ -27,7 +27,7 @@ public final class LostTimes {
   }
 
   /** When a loss began that goes on at this time, before which all is sealed. */
-  long startOfOneUpTo(long sealedUntilMs) {
+  public long startOfOneUpTo(long sealedUntilMs) {
     boolean followsOn = !spans.isEmpty() && spans.getLast().untilMs >= sealedUntilMs;
     return followsOn ? Math.min(spans.getLast().fromMs, sealedUntilMs) : sealedUntilMs;
   }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * item = tag key hasValue value?
  * </pre>
  */
-final class SavedMap<V> {
+public final class SavedMap<V> {
   private final int tag;
   private final BiConsumer<V, ByteWriter> writer;
   private final Function<ByteReader, V> reader;
@@ -32,29 +32,29 @@ final class SavedMap<V> {
   /** While a leader begins: the number of the position from which each key's value comes. */
   private final Map<String, Long> numbers = new HashMap<>();
 
-  SavedMap(int tag, BiConsumer<V, ByteWriter> writer, Function<ByteReader, V> reader) {
+  public SavedMap(int tag, BiConsumer<V, ByteWriter> writer, Function<ByteReader, V> reader) {
     this.tag = tag;
     this.writer = writer;
     this.reader = reader;
   }
 
-  SortedMap<String, V> view() {
+  public SortedMap<String, V> view() {
     return Collections.unmodifiableSortedMap(values);
   }
 
-  void put(String key, V value) {
+  public void put(String key, V value) {
     if (!value.equals(values.put(key, value))) {
       changed.add(key);
     }
   }
 
-  void remove(String key) {
+  public void remove(String key) {
     if (values.remove(key) != null) {
       changed.add(key);
     }
   }
 
-  void removeIf(Predicate<V> isDone) {
+  public void removeIf(Predicate<V> isDone) {
     values.keySet().stream()
         .filter(it -> isDone.test(values.get(it)))
         .toList()
@@ -65,7 +65,7 @@ final class SavedMap<V> {
     return found == tag;
   }
 
-  boolean hasChanges() {
+  public boolean hasChanges() {
     return !changed.isEmpty();
   }
 

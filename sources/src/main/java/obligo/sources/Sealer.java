@@ -4,11 +4,15 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import obligo.model.Batch;
 import obligo.model.EpochTimes;
+import obligo.sources.batches.Coverage;
+import obligo.sources.writers.Watermark;
+import obligo.sources.writers.WriterPolicy;
 
 /**
  * The one place that decides when a source's epoch ends, and how. It ends once the clock and every
- * writer's {@link Watermark} have passed it, and no {@linkplain Doubts doubt} about it is being
- * waited for. It is sealed if the source could have seen all its events, and is a gap otherwise.
+ * writer's {@link Watermark} have passed it, and no {@linkplain obligo.sources.writers.Doubts
+ * doubt} about it is being waited for. It is sealed if the source could have seen all its events,
+ * and is a gap otherwise.
  */
 final class Sealer {
   private final SourceState state;

@@ -4,6 +4,13 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import obligo.model.Schema;
+import obligo.sources.batches.EpochLimits;
+import obligo.sources.batches.OpenEpochs;
+import obligo.sources.batches.RecentIds;
+import obligo.sources.batches.SavedPosts;
+import obligo.sources.settings.Source;
+import obligo.sources.settings.SourceSettings;
+import obligo.sources.topics.TopicSource;
 
 /**
  * What one node's source needs of its surroundings.
@@ -39,11 +46,11 @@ public record SourceContext(
   }
 
   /** Ids get most of the room, since they alone cannot wait in the journal. */
-  long mostIds() {
+  public long mostIds() {
     return roomBytes.getAsLong() / 4 * 3 / RecentIds.BYTES_OF_AN_ID;
   }
 
-  long roomForEvents() {
+  public long roomForEvents() {
     return roomBytes.getAsLong() / 8;
   }
 
@@ -51,7 +58,7 @@ public record SourceContext(
    * The epochs of the lateness, and those by which a topic's partitions may differ, must fit, or
    * nothing could be sealed.
    */
-  long mostOpenEpochs() {
+  public long mostOpenEpochs() {
     long ofLeads =
         source.isOfATopic() ? 4 * TopicSource.MOST_LEAD_MS / source.times().epochMs() : 0;
     long ofLateness = 3 * source.timing().latenessMs() / source.times().epochMs();

@@ -3,10 +3,14 @@ package obligo.sources;
 import java.time.Instant;
 import java.util.Optional;
 import obligo.model.EpochTimes;
+import obligo.sources.settings.Assumption;
+import obligo.sources.settings.Durations;
+import obligo.sources.settings.Source;
+import obligo.sources.writers.WriterPolicy;
 
 /** Puts a source's {@link SourceStatus} together. */
-final class SourceReport {
-  static final long MOST_LEAD_OF_A_CLOCK_MS = 1000;
+public final class SourceReport {
+  public static final long MOST_LEAD_OF_A_CLOCK_MS = 1000;
 
   private static final long LATE_IS_NEWS_FOR_MS = 300_000;
   private static final long A_LEAD_IS_NEWS_FOR_MS = 30_000;

@@ -4,6 +4,23 @@ import java.util.List;
 import java.util.Optional;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.sources.batches.Batcher;
+import obligo.sources.batches.LateEvent;
+import obligo.sources.batches.RecordCounts;
+import obligo.sources.settings.Source;
+import obligo.sources.settings.SourceSettings;
+import obligo.sources.topics.Offsets;
+import obligo.sources.topics.Sighting;
+import obligo.sources.writers.ArrivalWriters;
+import obligo.sources.writers.Doubts;
+import obligo.sources.writers.ExactWriters;
+import obligo.sources.writers.Frontiers;
+import obligo.sources.writers.Hold;
+import obligo.sources.writers.Holes;
+import obligo.sources.writers.SteadyWriters;
+import obligo.sources.writers.TokenWatch;
+import obligo.sources.writers.WriterOrder;
+import obligo.sources.writers.WritersClock;
 
 /**
  * All that a source's next leader needs, and how that is stored. Every entry and every seal carries
@@ -29,47 +46,47 @@ import obligo.formats.ByteWriter;
  * lost     = from until                      no such time is as small as a tag
  * </pre>
  */
-final class SourceState {
+public final class SourceState {
   /** As the end of a wait that only an operator or a writer can bring. It is in 9999. */
-  static final long UNTIL_TOLD_MS = 253_400_000_000_000L;
+  public static final long UNTIL_TOLD_MS = 253_400_000_000_000L;
 
-  static final long SLIGHT_LEAP_MS = 1000;
+  public static final long SLIGHT_LEAP_MS = 1000;
 
   /** Two of the hold, four each of the lateness and the counts, and two times. */
   private static final int FIELDS_AFTER_THE_NUMBER = 12;
 
-  final SourceContext context;
-  final Source source;
-  final Batcher batcher;
-  final Frontiers frontiers;
-  final Lateness lateness;
-  final Hold hold;
-  final SteadyWriters steady;
-  final WritersClock writersClock;
-  final FirstWatch firstWatch;
-  final Doubts doubts;
-  final LostTimes lost = new LostTimes();
-  final Offsets offsets = new Offsets();
-  final SavedMap<ExactWriters.Writer> exactWriters =
+  public final SourceContext context;
+  public final Source source;
+  public final Batcher batcher;
+  public final Frontiers frontiers;
+  public final Lateness lateness;
+  public final Hold hold;
+  public final SteadyWriters steady;
+  public final WritersClock writersClock;
+  public final FirstWatch firstWatch;
+  public final Doubts doubts;
+  public final LostTimes lost = new LostTimes();
+  public final Offsets offsets = new Offsets();
+  public final SavedMap<ExactWriters.Writer> exactWriters =
       new SavedMap<>(ExactWriters.TAG, ExactWriters.Writer::write, ExactWriters.Writer::read);
 
   /** By arrival, the writers whose tokens were revoked, and when. */
-  final SavedMap<Long> lockedOut =
+  public final SavedMap<Long> lockedOut =
       new SavedMap<>(
           ArrivalWriters.TAG, (timeMs, out) -> out.writeVarint(timeMs), ByteReader::readVarint);
 
-  final SavedMap<Holes.Habit> habits =
+  public final SavedMap<Holes.Habit> habits =
       new SavedMap<>(Holes.TAG, Holes.Habit::write, Holes.Habit::read);
   final SavedMap<SourceSettings.Note> settings =
       new SavedMap<>(
           SourceSettings.Note.TAG, SourceSettings.Note::write, SourceSettings.Note::read);
 
   final SavedMap<Sighting> sighting = new SavedMap<>(Sighting.TAG, Sighting::write, Sighting::read);
-  final WriterOrder writerOrder = new WriterOrder();
+  public final WriterOrder writerOrder = new WriterOrder();
   final Widenings widenings = new Widenings();
   final ExpectedTypes expectedTypes = new ExpectedTypes();
-  final TokenWatch tokens = new TokenWatch();
-  final ForgottenTime forgotten = new ForgottenTime();
+  public final TokenWatch tokens = new TokenWatch();
+  public final ForgottenTime forgotten = new ForgottenTime();
 
   /** It has one value at most: that of {@link #counts}. */
   private final SavedMap<RecordCounts.Bad> bad =
@@ -77,17 +94,17 @@ final class SourceState {
 
   private final List<SavedMap<?>> maps;
 
-  RecordCounts counts = RecordCounts.NONE;
+  public RecordCounts counts = RecordCounts.NONE;
   long lastLateMs;
 
   /** The open epochs before this time end as gaps. */
-  long lostUntilMs;
+  public long lostUntilMs;
 
   /** By arrival, events until then may have been put off. A successor assumes that of any loss. */
-  long delayedUntilMs;
+  public long delayedUntilMs;
 
   /** A journal that is lost was judged up to this time, or 0. Each leader is told anew. */
-  long judgedUntilMs;
+  public long judgedUntilMs;
 
   private long positions;
 
@@ -119,20 +136,20 @@ final class SourceState {
             writerOrder.saved);
   }
 
-  SourceSettings.Note notedSettings() {
+  public SourceSettings.Note notedSettings() {
     return settings.view().getOrDefault("", SourceSettings.Note.FIRST);
   }
 
-  long sealedUntilMs() {
+  public long sealedUntilMs() {
     return source.times().startMs(batcher.nextEpoch());
   }
 
   /** What the writers' clocks had reached when the nodes' said so. */
-  long writersTimeMs(long clockMs) {
+  public long writersTimeMs(long clockMs) {
     return clockMs - writersClock.lagMs();
   }
 
-  void noteLoss(long untilMs) {
+  public void noteLoss(long untilMs) {
     lostUntilMs = Math.max(lostUntilMs, untilMs);
     delayedUntilMs = Math.max(delayedUntilMs, untilMs);
   }

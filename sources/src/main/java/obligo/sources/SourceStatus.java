@@ -2,6 +2,10 @@ package obligo.sources;
 
 import java.util.List;
 import java.util.Map;
+import obligo.sources.batches.KnownTypes;
+import obligo.sources.batches.PassedOverTypes;
+import obligo.sources.batches.RecordCounts;
+import obligo.sources.settings.Assumption;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +68,7 @@ public record SourceStatus(
         : with(stalled, silentWriters, epoch + 1);
   }
 
-  SourceStatus withSilent(int partitions, boolean hasHalted) {
+  public SourceStatus withSilent(int partitions, boolean hasHalted) {
     return with(stalled || hasHalted, partitions, firstEmptyEpoch);
   }
 

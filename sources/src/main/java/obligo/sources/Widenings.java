@@ -7,9 +7,10 @@ import java.util.Map;
 import obligo.formats.ByteReader;
 
 /**
- * When a source went over to each version that {@linkplain SourceSettings#widenedBy widened} what
- * it saves. One that is cut off from the control log does so long after the version's start, and
- * its seals until then prove nothing of the events that it gains.
+ * When a source went over to each version that {@linkplain
+ * obligo.sources.settings.SourceSettings#widenedBy widened} what it saves. One that is cut off from
+ * the control log does so long after the version's start, and its seals until then prove nothing of
+ * the events that it gains.
  */
 final class Widenings {
   private static final int TAG = 19;

@@ -1,10 +1,10 @@
 package obligo.sources;
 
-import static obligo.sources.MappingTest.BASKETS;
-import static obligo.sources.MappingTest.basket;
-import static obligo.sources.MappingTest.noise;
-import static obligo.sources.MappingTest.tickUntil;
 import static obligo.sources.TestNode.sale;
+import static obligo.sources.records.MappingTest.BASKETS;
+import static obligo.sources.records.MappingTest.basket;
+import static obligo.sources.records.MappingTest.noise;
+import static obligo.sources.records.MappingTest.tickUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +13,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.LongStream;
+import obligo.sources.batches.RecordCounts;
+import obligo.sources.settings.Source;
+import obligo.sources.topics.TopicPosition;
+import obligo.sources.topics.TopicPost;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

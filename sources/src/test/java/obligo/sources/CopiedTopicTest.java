@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import obligo.model.Batch.Delay;
-import obligo.sources.TopicPost.Description;
+import obligo.sources.topics.TopicPost.Description;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -8,6 +8,7 @@ import java.util.List;
 import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.DelayedEvent;
+import obligo.sources.settings.Source;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -11,15 +11,21 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import obligo.golden.KnownBug;
 import obligo.model.Batch;
+import obligo.sources.batches.EpochLimits;
+import obligo.sources.batches.NoRoomForRecords;
+import obligo.sources.batches.RecordCounts;
+import obligo.sources.settings.Timestamps;
+import obligo.sources.writers.OutOfTurn;
+import obligo.sources.writers.WriterPosition;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class ExactWritersTest {
+public class ExactWritersTest {
   private static final String EXACT = "'time': '/ts', 'unit': 'ms', 'exact': true, 'writers': ";
-  static final String ONE = EXACT + "['a']";
+  public static final String ONE = EXACT + "['a']";
   private static final String TWO = EXACT + "['a', 'b']";
 
   private static final int MANY_GAPS = 4_100;

@@ -9,12 +9,17 @@ import obligo.formats.Vocabulary;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
 import obligo.model.Topology;
+import obligo.sources.records.RecordJson;
+import obligo.sources.records.RecordMaker;
+import obligo.sources.records.SourceRecord;
+import obligo.sources.settings.Source;
+import obligo.sources.settings.Sources;
 
 /** Rules and sources for tests. JSON is written with single quotes. */
-final class Shop {
-  static final long NOON_MS = Instant.parse("2030-01-31T12:00:00Z").toEpochMilli();
-  static final Topology NODES = new Topology(List.of("till", "bank"), Map.of());
-  static final RuleSet RULES =
+public final class Shop {
+  public static final long NOON_MS = Instant.parse("2030-01-31T12:00:00Z").toEpochMilli();
+  public static final Topology NODES = new Topology(List.of("till", "bank"), Map.of());
+  public static final RuleSet RULES =
       Rules.compile(
           """
           event sale(n: int)
@@ -27,7 +32,7 @@ final class Shop {
 
   private Shop() {}
 
-  static Source source(String members) {
+  public static Source source(String members) {
     String states = members.contains("'states'") ? "" : "'states': 'off', ";
     String from =
         members.contains("'topic'")
@@ -37,11 +42,11 @@ final class Shop {
     return Sources.fromText(text.replace('\'', '"'), RULES).all().getFirst();
   }
 
-  static List<SourceRecord> read(Source source, String lines, long nowMs) {
+  public static List<SourceRecord> read(Source source, String lines, long nowMs) {
     return json(source).read(lines.replace('\'', '"').getBytes(UTF_8), 0, nowMs, _ -> {});
   }
 
-  static RecordJson json(Source source) {
+  public static RecordJson json(Source source) {
     var maker =
         new RecordMaker(
             source, new Vocabulary(RULES.schema(), NODES), RULES.states(), RULES.schema(), 7);

@@ -13,17 +13,32 @@ import obligo.formats.BatchLimits;
 import obligo.model.Batch;
 import obligo.model.DelayedEvent;
 import obligo.model.Schema;
+import obligo.sources.batches.Batcher;
+import obligo.sources.batches.EpochLimits;
+import obligo.sources.batches.RecordCounts;
+import obligo.sources.records.RecordJson;
+import obligo.sources.records.RefusedPost;
+import obligo.sources.records.SourceRecord;
+import obligo.sources.records.UntoldRefusals;
+import obligo.sources.settings.Source;
+import obligo.sources.settings.SourceSettings;
+import obligo.sources.settings.Timestamps;
+import obligo.sources.topics.TopicPosition;
+import obligo.sources.topics.TopicPost;
+import obligo.sources.topics.TopicRecords;
+import obligo.sources.topics.TopicSource;
+import obligo.sources.writers.WriterPosition;
 
 /** A source with a journal in memory and a clock of its own. Times are milliseconds after noon. */
-final class TestNode {
-  static final long FIRST_EPOCH = Shop.NOON_MS / 100;
+public final class TestNode {
+  public static final long FIRST_EPOCH = Shop.NOON_MS / 100;
 
   private record Entry(Batcher.Placed placed, long stampMs) {}
 
   final List<Batch> batches = new ArrayList<>();
   final List<String> logged = new ArrayList<>();
   Schema newest = Shop.RULES.schema();
-  long nowMs;
+  public long nowMs;
   boolean expectsHistory = true;
 
   /** Of the machine that leads, if its monotonic clock is to be used. */
@@ -42,11 +57,11 @@ final class TestNode {
   private LiveSource live;
   private Optional<TopicSource> topic = Optional.empty();
 
-  TestNode(String members) {
+  public TestNode(String members) {
     this(members, 1 << 24, EpochLimits.NONE);
   }
 
-  TestNode(String members, long roomBytes, EpochLimits limits) {
+  public TestNode(String members, long roomBytes, EpochLimits limits) {
     context = contextOf(members, roomBytes, limits);
     live = successor();
   }
@@ -101,11 +116,11 @@ final class TestNode {
     return "{'type': '%s', 'n': %d, 'ts': %d}\n".formatted(type, n, Shop.NOON_MS + timeMs);
   }
 
-  static String sale(long n, long timeMs) {
+  public static String sale(long n, long timeMs) {
     return record("sale", n, timeMs);
   }
 
-  RecordCounts post(String writer, String lines) {
+  public RecordCounts post(String writer, String lines) {
     return take(writer, lines, false).counts();
   }
 
@@ -142,7 +157,7 @@ final class TestNode {
   }
 
   /** An exact writer's post. {@code flags} may hold "gap" and "last". */
-  RecordCounts post(String writer, long seq, long untilMs, String lines, String... flags) {
+  public RecordCounts post(String writer, long seq, long untilMs, String lines, String... flags) {
     var post =
         new LiveSource.Post(
             writer,
@@ -165,7 +180,7 @@ final class TestNode {
   }
 
   /** A post is refused, and what can be read of it is noted. */
-  void refuse(String writer, String lines) {
+  public void refuse(String writer, String lines) {
     refuse(writer, salvage(lines));
   }
 
@@ -239,12 +254,12 @@ final class TestNode {
     return placed;
   }
 
-  TopicSource topic() {
+  public TopicSource topic() {
     return topic.orElseThrow();
   }
 
   /** The topic's id is always the same. */
-  TopicPosition feed(int partitions, List<TopicPost.Part> parts) {
+  public TopicPosition feed(int partitions, List<TopicPost.Part> parts) {
     return feed(new TopicPost.Description("t", "id", partitions, false), 0, parts);
   }
 
@@ -271,7 +286,7 @@ final class TestNode {
     return feed(post);
   }
 
-  TopicPosition feed(TopicPost post) {
+  public TopicPosition feed(TopicPost post) {
     TopicPost sent = TopicPost.parse(post.toBytes(), _ -> {});
     RecordJson json = Shop.json(context.source());
     topic()
@@ -328,7 +343,7 @@ final class TestNode {
     live.finishedSaving(clock() - ms, clock());
   }
 
-  void runUntil(long timeMs) {
+  public void runUntil(long timeMs) {
     runUntil(timeMs, Integer.MAX_VALUE);
   }
 
@@ -349,7 +364,7 @@ final class TestNode {
   }
 
   /** Saves the next batches on the way to a close, and returns whether it has come. */
-  boolean stepToClose() {
+  public boolean stepToClose() {
     save(live.dueToClose());
     return batches.getLast().close();
   }
@@ -365,7 +380,7 @@ final class TestNode {
         it -> it.placed.throughEpoch() < nextEpoch() && it.stampMs < seal.keepFromStampMs());
   }
 
-  void failOverFor(long outageMs) {
+  public void failOverFor(long outageMs) {
     nowMs += outageMs;
     live = successor();
   }
@@ -415,27 +430,27 @@ final class TestNode {
         .forEach(it -> reader.accept(it.entry()));
   }
 
-  SourceStatus status() {
+  public SourceStatus status() {
     return live.status(Optional.empty(), clock());
   }
 
-  long sealedUntilMs() {
+  public long sealedUntilMs() {
     return (nextEpoch() - FIRST_EPOCH) * 100;
   }
 
   /** Each sealed event's number, and when its epoch begins, as in {@code 7@1200}. */
-  List<String> sealedEvents() {
+  public List<String> sealedEvents() {
     return batches.stream()
         .flatMap(batch -> batch.events().stream().map(it -> it.words()[0] + "@" + startMs(batch)))
         .toList();
   }
 
-  List<Long> gaps() {
+  public List<Long> gaps() {
     return startsOf(batch -> batch.end() == Batch.End.GAP);
   }
 
   /** When the epochs of such batches begin. */
-  List<Long> startsOf(Predicate<Batch> such) {
+  public List<Long> startsOf(Predicate<Batch> such) {
     return batches.stream()
         .filter(such)
         .flatMapToLong(
@@ -452,7 +467,7 @@ final class TestNode {
     return batches.isEmpty() ? FIRST_EPOCH : batches.getLast().through() + 1;
   }
 
-  long clock() {
+  public long clock() {
     return Shop.NOON_MS + nowMs + errorMs;
   }
 }

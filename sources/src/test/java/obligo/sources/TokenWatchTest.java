@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.function.LongPredicate;
+import obligo.sources.writers.RefusedToken;
+import obligo.sources.writers.TokenWatch;
 import org.junit.jupiter.api.Test;
 
 class TokenWatchTest {

@@ -8,8 +8,10 @@ import static obligo.sources.TopicSourceTest.part;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import obligo.sources.TopicPost.Description;
-import obligo.sources.TopicPost.Part;
+import obligo.sources.batches.RecordCounts;
+import obligo.sources.topics.TopicPost;
+import obligo.sources.topics.TopicPost.Description;
+import obligo.sources.topics.TopicPost.Part;
 import org.junit.jupiter.api.Test;
 
 /** Messages that have waited in Kafka count as they would have if they had been read at once. */

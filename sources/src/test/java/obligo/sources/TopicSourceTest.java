@@ -13,17 +13,20 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import obligo.sources.batches.EpochLimits;
+import obligo.sources.topics.TopicPosition;
+import obligo.sources.topics.TopicPost;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class TopicSourceTest {
-  static final String TOPIC = "'topic': 't', 'lateness': '2s', 'states': 'snapshot'";
+public class TopicSourceTest {
+  public static final String TOPIC = "'topic': 't', 'lateness': '2s', 'states': 'snapshot'";
   private static final long DAY_MS = 86_400_000;
 
   /** Messages with consecutive offsets. */
-  static TopicPost.Part part(int partition, long from, List<String> values) {
+  public static TopicPost.Part part(int partition, long from, List<String> values) {
     long first = Math.max(0, from);
     List<TopicPost.Message> messages = new ArrayList<>();
     for (String value : values) {
@@ -173,11 +176,11 @@ class TopicSourceTest {
   }
 
   /** A minute has passed, and each partition is at offset 0. */
-  static TestNode begun(String members, int partitions) {
+  public static TestNode begun(String members, int partitions) {
     return begun(new TestNode(members), partitions);
   }
 
-  static TestNode begun(TestNode node, int partitions) {
+  public static TestNode begun(TestNode node, int partitions) {
     node.runUntil(60_000);
     node.feed(partitions, List.of());
     node.feed(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Optional;
+import obligo.sources.topics.TopicPost;
 import org.junit.jupiter.api.Test;
 
 /** All the nodes' clocks are wrong alike, so none of them can tell. */

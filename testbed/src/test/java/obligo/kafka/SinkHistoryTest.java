@@ -22,7 +22,7 @@ import obligo.language.RuleSet;
 import obligo.language.Rules;
 import obligo.model.Schema;
 import obligo.model.Topology;
-import obligo.sources.Topic;
+import obligo.sources.settings.Topic;
 import obligo.storage.state.ScratchMap;
 import obligo.testbed.sources.Broker;
 import org.apache.kafka.clients.admin.RecordsToDelete;

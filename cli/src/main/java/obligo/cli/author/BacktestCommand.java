@@ -18,7 +18,7 @@ import obligo.language.Rule;
 import obligo.language.RuleSet;
 import obligo.language.WorkloadFolder;
 import obligo.model.EpochOffset;
-import obligo.sources.Sources;
+import obligo.sources.settings.Sources;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -33,7 +33,7 @@ import obligo.node.host.FolderOrigin;
 import obligo.node.report.ReportJson;
 import obligo.node.report.RuleHistory;
 import obligo.node.security.Secrets;
-import obligo.sources.Sources;
+import obligo.sources.settings.Sources;
 import obligo.storage.ControlImage;
 import obligo.storage.ControlLog;
 import obligo.storage.Parallel;

@@ -5,7 +5,7 @@ import java.io.InterruptedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.time.Duration;
-import obligo.sources.OffsetsAtBirth;
+import obligo.sources.topics.OffsetsAtBirth;
 
 /** A cluster that reads topics is born only once it has its {@link OffsetsAtBirth}, if it can. */
 final class BirthTime {

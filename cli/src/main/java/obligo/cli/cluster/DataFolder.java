@@ -36,10 +36,10 @@ import obligo.node.deployment.Timetable;
 import obligo.node.report.RuleHistory;
 import obligo.node.security.Grant;
 import obligo.node.security.Secrets;
-import obligo.sources.OffsetsAtBirth;
-import obligo.sources.SourceChange;
-import obligo.sources.SourceHistory;
-import obligo.sources.Sources;
+import obligo.sources.settings.SourceChange;
+import obligo.sources.settings.SourceHistory;
+import obligo.sources.settings.Sources;
+import obligo.sources.topics.OffsetsAtBirth;
 import tools.jackson.databind.json.JsonMapper;
 
 /**

@@ -17,9 +17,9 @@ import obligo.node.deployment.ProcessSpec;
 import obligo.node.security.Grant;
 import obligo.node.security.Secrets;
 import obligo.node.security.Tokens;
-import obligo.sources.SourceHistory;
-import obligo.sources.Sources;
-import obligo.sources.Topic;
+import obligo.sources.settings.SourceHistory;
+import obligo.sources.settings.Sources;
+import obligo.sources.settings.Topic;
 
 /** What a deployment needs if its {@code sources.json} names topics. */
 public final class KafkaSetUp {

@@ -12,7 +12,7 @@ import obligo.cli.cluster.Feed;
 import obligo.language.TraceFolder;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
-import obligo.sources.Sources;
+import obligo.sources.settings.Sources;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;

@@ -25,7 +25,7 @@ import obligo.node.baseline.Baseline;
 import obligo.node.baseline.TraceBaseline;
 import obligo.node.deployment.IngestLimits;
 import obligo.node.deployment.Settings;
-import obligo.sources.Sources;
+import obligo.sources.settings.Sources;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -64,7 +64,8 @@ final class BacktestSources implements Sources {
     RuleSet rules = folder.ruleSet();
     var vocabulary = new Vocabulary(rules.schema(), rules.topology(), /* allowUndeclared= */ true);
     try (var trace = new Trace(folder, vocabulary, offset)) {
-      Vocabulary timed = vocabulary.withTimetable(obligo.sources.Sources.of(folder).timetable());
+      Vocabulary timed =
+          vocabulary.withTimetable(obligo.sources.settings.Sources.of(folder).timetable());
       var sources = new BacktestSources(rules, timed, trace.offset(), trace, wanted);
       var investigation = new Investigation(sources, wanted);
       sources.backtest.keepWholeJournals();

@@ -21,11 +21,11 @@ import obligo.node.report.ClusterStatus;
 import obligo.node.report.ReportJson;
 import obligo.node.report.RuleHistory;
 import obligo.node.security.Secrets;
-import obligo.sources.SourceChange;
-import obligo.sources.SourceHistory;
 import obligo.sources.SourceStatus;
-import obligo.sources.Sources;
-import obligo.sources.Topic;
+import obligo.sources.settings.SourceChange;
+import obligo.sources.settings.SourceHistory;
+import obligo.sources.settings.Sources;
+import obligo.sources.settings.Topic;
 
 /** What {@code rules apply} does for a change of the sources, besides having it logged. */
 record NewSources(WorkloadFolder workload, Optional<DataFolder> folder, Operator operator) {

@@ -24,10 +24,10 @@ import obligo.node.report.ClusterStatus.Node;
 import obligo.node.report.MissingVerdicts;
 import obligo.node.report.Trouble;
 import obligo.node.report.Trouble.Cause;
-import obligo.sources.Assumption;
-import obligo.sources.Durations;
-import obligo.sources.RecordCounts;
 import obligo.sources.SourceStatus;
+import obligo.sources.batches.RecordCounts;
+import obligo.sources.settings.Assumption;
+import obligo.sources.settings.Durations;
 
 /** A cluster's status on one screen, with the worst first. With {@code all}, nothing is cut. */
 record StatusText(ClusterStatus status, boolean all) {

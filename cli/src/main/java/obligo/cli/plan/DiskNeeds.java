@@ -16,7 +16,7 @@ import obligo.planner.Index;
 import obligo.planner.Lookup;
 import obligo.planner.Query;
 import obligo.planner.RulePlan;
-import obligo.sources.Durations;
+import obligo.sources.settings.Durations;
 
 /** What long rules keep on disk, at each replica. */
 public final class DiskNeeds {

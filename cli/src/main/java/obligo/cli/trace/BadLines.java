@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
-import obligo.sources.SourceRecord;
+import obligo.sources.records.SourceRecord;
 
 /**
  * The bad records of one file. One with no time may have had any between those of its neighbours.

@@ -7,10 +7,10 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import obligo.cli.Words;
 import obligo.formats.Json;
-import obligo.sources.Durations;
-import obligo.sources.RecordCounts;
-import obligo.sources.Source;
-import obligo.sources.SourceRecord;
+import obligo.sources.batches.RecordCounts;
+import obligo.sources.records.SourceRecord;
+import obligo.sources.settings.Durations;
+import obligo.sources.settings.Source;
 
 /** Says what some files held, and what lateness their events would have needed. */
 final class LatenessReport {

@@ -19,12 +19,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import obligo.language.FolderListing;
 import obligo.model.BadInput;
-import obligo.sources.RecordCsv;
-import obligo.sources.RecordJson;
-import obligo.sources.RecordMaker;
-import obligo.sources.RecordReader;
-import obligo.sources.Source;
-import obligo.sources.SourceRecord;
+import obligo.sources.records.RecordCsv;
+import obligo.sources.records.RecordJson;
+import obligo.sources.records.RecordMaker;
+import obligo.sources.records.RecordReader;
+import obligo.sources.records.SourceRecord;
+import obligo.sources.settings.Source;
 import org.jspecify.annotations.Nullable;
 
 /**

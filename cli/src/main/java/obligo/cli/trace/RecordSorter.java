@@ -12,8 +12,8 @@ import obligo.formats.ByteWriter;
 import obligo.model.EpochTimes;
 import obligo.model.Event;
 import obligo.model.Schema;
-import obligo.sources.EarlierIds;
-import obligo.sources.SourceRecord;
+import obligo.sources.records.EarlierIds;
+import obligo.sources.records.SourceRecord;
 
 /**
  * Puts records that have ids in the order of their times and writers. A file that is newest first

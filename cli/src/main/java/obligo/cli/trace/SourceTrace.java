@@ -20,13 +20,13 @@ import obligo.cli.trace.RecordSorter.Line;
 import obligo.model.Batch;
 import obligo.model.EpochTimes;
 import obligo.model.Schema;
-import obligo.sources.Batcher;
-import obligo.sources.EpochLimits;
-import obligo.sources.RecordReader;
-import obligo.sources.SavedPosts;
-import obligo.sources.Source;
 import obligo.sources.SourceContext;
-import obligo.sources.SourceRecord;
+import obligo.sources.batches.Batcher;
+import obligo.sources.batches.EpochLimits;
+import obligo.sources.batches.SavedPosts;
+import obligo.sources.records.RecordReader;
+import obligo.sources.records.SourceRecord;
+import obligo.sources.settings.Source;
 import org.jspecify.annotations.Nullable;
 
 /**

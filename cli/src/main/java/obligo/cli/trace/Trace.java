@@ -24,9 +24,9 @@ import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.EpochOffset;
 import obligo.model.EpochTimes;
-import obligo.sources.RecordMaker;
-import obligo.sources.Source;
-import obligo.sources.Sources;
+import obligo.sources.records.RecordMaker;
+import obligo.sources.settings.Source;
+import obligo.sources.settings.Sources;
 
 /**
  * Every node's batches. A node that {@code sources.json} names has timestamped records in place of

@@ -26,7 +26,7 @@ import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Placement;
 import obligo.node.deployment.Settings.JournalMode;
 import obligo.node.link.WireCosts;
-import obligo.sources.Sources;
+import obligo.sources.settings.Sources;
 import obligo.storage.journal.CopySize;
 
 /**

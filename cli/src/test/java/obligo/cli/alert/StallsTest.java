@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Map;
 import obligo.node.report.ClusterStatus.Partition;
 import obligo.node.watch.Overview;
-import obligo.sources.RecordCounts;
 import obligo.sources.SourceStatus;
+import obligo.sources.batches.RecordCounts;
 import org.junit.jupiter.api.Test;
 
 class StallsTest {

@@ -12,9 +12,9 @@ import obligo.node.report.ClusterStatus.Member;
 import obligo.node.report.ClusterStatus.Node;
 import obligo.node.report.ClusterStatus.Partition;
 import obligo.node.report.Trouble;
-import obligo.sources.Assumption;
-import obligo.sources.RecordCounts;
 import obligo.sources.SourceStatus;
+import obligo.sources.batches.RecordCounts;
+import obligo.sources.settings.Assumption;
 import org.junit.jupiter.api.Test;
 
 class StatusTextTest {

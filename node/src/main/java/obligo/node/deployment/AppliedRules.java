@@ -14,7 +14,7 @@ import obligo.formats.Format;
 import obligo.language.Rulebook;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
-import obligo.sources.SourceHistory;
+import obligo.sources.settings.SourceHistory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

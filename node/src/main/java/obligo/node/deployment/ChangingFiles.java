@@ -9,7 +9,7 @@ import obligo.formats.DurableFiles;
 import obligo.formats.Sha256;
 import obligo.language.FolderListing;
 import obligo.node.security.Secrets;
-import obligo.sources.Sources;
+import obligo.sources.settings.Sources;
 
 /** The files that an operator changes and copies to the machines, so that a copy can be stale. */
 public final class ChangingFiles {

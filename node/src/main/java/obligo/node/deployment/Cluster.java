@@ -21,9 +21,9 @@ import obligo.language.WorkloadFolder;
 import obligo.model.EpochOffset;
 import obligo.model.EpochTimes;
 import obligo.model.Layout;
-import obligo.sources.Sink;
-import obligo.sources.SourceHistory;
-import obligo.sources.Sources;
+import obligo.sources.settings.Sink;
+import obligo.sources.settings.SourceHistory;
+import obligo.sources.settings.Sources;
 
 /**
  * What is fixed when a cluster is born, and the same at all its processes. Only the seats and the

@@ -5,10 +5,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import obligo.sources.Sink;
-import obligo.sources.Source;
-import obligo.sources.Sources;
-import obligo.sources.Topic;
+import obligo.sources.settings.Sink;
+import obligo.sources.settings.Source;
+import obligo.sources.settings.Sources;
+import obligo.sources.settings.Topic;
 
 /** What the connector of a machine with some processes must be ready to read and write. */
 public record KafkaDuties(Deployment deployment, Sources sources) {

@@ -1,7 +1,7 @@
 package obligo.node.deployment;
 
 import obligo.language.Rulebook;
-import obligo.sources.SourceHistory;
+import obligo.sources.settings.SourceHistory;
 
 /** The sources under the newest rules that a process has heard of. Any thread may call it. */
 public final class KnownSources {

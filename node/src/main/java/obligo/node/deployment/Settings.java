@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import obligo.engine.Tuning;
 import obligo.model.BadInput;
-import obligo.sources.Sources;
+import obligo.sources.settings.Sources;
 import obligo.transport.Address;
 
 /**

@@ -10,8 +10,8 @@ import java.util.Optional;
 import obligo.formats.DurableFiles;
 import obligo.formats.Sha256;
 import obligo.model.BadInput;
-import obligo.sources.SourceChange;
-import obligo.sources.SourceHistory;
+import obligo.sources.settings.SourceChange;
+import obligo.sources.settings.SourceHistory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

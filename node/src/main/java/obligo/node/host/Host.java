@@ -52,7 +52,7 @@ import obligo.node.security.Keyring;
 import obligo.node.security.RevocationsCopy;
 import obligo.node.security.Tokens;
 import obligo.node.security.Umask;
-import obligo.sources.SourceHistory;
+import obligo.sources.settings.SourceHistory;
 import obligo.storage.DiskHealth;
 import obligo.storage.Settings;
 import obligo.storage.Store;

@@ -12,7 +12,7 @@ import obligo.model.Event;
 import obligo.model.Position;
 import obligo.node.deployment.IngestLimits;
 import obligo.node.deployment.IngestLimits.Limit;
-import obligo.sources.EpochLimits;
+import obligo.sources.batches.EpochLimits;
 import obligo.storage.Outcome.OverLimit;
 import obligo.storage.Quota;
 import obligo.storage.journal.Admission;

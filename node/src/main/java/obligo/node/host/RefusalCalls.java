@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
-import obligo.sources.UntoldRefusals.Notice;
+import obligo.sources.records.UntoldRefusals.Notice;
 import obligo.storage.Outcome;
 import obligo.storage.Transport;
 

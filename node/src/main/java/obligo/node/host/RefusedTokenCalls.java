@@ -13,7 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
-import obligo.sources.RefusedToken;
+import obligo.sources.writers.RefusedToken;
 import obligo.storage.Transport;
 
 /**

@@ -9,7 +9,7 @@ import obligo.formats.ByteWriter;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Directory;
 import obligo.node.deployment.ProcessSpec;
-import obligo.sources.Source;
+import obligo.sources.settings.Source;
 import obligo.storage.SerialThread;
 import obligo.storage.Transport;
 

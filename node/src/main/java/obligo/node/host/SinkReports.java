@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import obligo.node.report.Trouble;
-import obligo.sources.Sink;
+import obligo.sources.settings.Sink;
 
 /** What the sinks have told the process that watches them. */
 public final class SinkReports {

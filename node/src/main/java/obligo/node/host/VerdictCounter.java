@@ -16,7 +16,7 @@ import obligo.node.report.Activity.Percentiles;
 import obligo.node.watch.RuleCounts;
 import obligo.node.watch.Stopwatch;
 import obligo.node.watch.Tiers;
-import obligo.sources.Sources;
+import obligo.sources.settings.Sources;
 import obligo.storage.LogPartition;
 import obligo.storage.StoredBlock;
 import org.slf4j.Logger;

@@ -19,8 +19,8 @@ import obligo.model.Deferred;
 import obligo.model.EventType;
 import obligo.node.deployment.Cluster;
 import obligo.node.report.ClusterStatus;
-import obligo.sources.KnownTypes;
 import obligo.sources.SourceStatus;
+import obligo.sources.batches.KnownTypes;
 
 /**
  * Refuses a rule that would take an event for absent, or lack its instances, in epochs in which a

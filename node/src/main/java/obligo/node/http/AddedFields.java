@@ -23,8 +23,8 @@ import obligo.language.Trigger;
 import obligo.model.Topology;
 import obligo.node.deployment.Cluster;
 import obligo.node.report.ProcessReport;
-import obligo.sources.Source;
 import obligo.sources.SourceStatus;
+import obligo.sources.settings.Source;
 import obligo.storage.KnownFields;
 
 /**

@@ -3,9 +3,9 @@ package obligo.node.http;
 import java.util.function.Supplier;
 import obligo.model.Topology;
 import obligo.node.report.ClusterStatus;
-import obligo.sources.Source;
-import obligo.sources.SourceHistory;
-import obligo.sources.SourceSettings;
+import obligo.sources.settings.Source;
+import obligo.sources.settings.SourceHistory;
+import obligo.sources.settings.SourceSettings;
 
 /**
  * Refuses a state while some source could misread its restatement. One that is cut off from the log

@@ -3,9 +3,9 @@ package obligo.node.http;
 import java.util.List;
 import obligo.node.host.AgreedClock;
 import obligo.sources.LiveSource;
-import obligo.sources.Source;
-import obligo.sources.SourceRecord;
-import obligo.sources.TopicRecords;
+import obligo.sources.records.SourceRecord;
+import obligo.sources.settings.Source;
+import obligo.sources.topics.TopicRecords;
 
 /**
  * A process that hears only one other clock cannot tell which of the two is wrong. A record that is

@@ -19,9 +19,9 @@ import obligo.model.Deferred;
 import obligo.model.EventType;
 import obligo.node.deployment.Cluster;
 import obligo.node.report.ClusterStatus;
-import obligo.sources.SourceHistory;
-import obligo.sources.SourceSettings;
 import obligo.sources.SourceStatus;
+import obligo.sources.settings.SourceHistory;
+import obligo.sources.settings.SourceSettings;
 
 /**
  * Refuses a rule that would take an event for absent, or lack its instances, in epochs in which a

@@ -32,8 +32,8 @@ import obligo.node.report.Activity;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.Trouble;
 import obligo.node.watch.Tiers;
-import obligo.sources.RecordCounts;
 import obligo.sources.SourceStatus;
+import obligo.sources.batches.RecordCounts;
 import obligo.storage.DiskHealth;
 
 /**

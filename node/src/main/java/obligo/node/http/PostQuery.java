@@ -7,8 +7,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import obligo.formats.Json;
 import obligo.sources.LiveSource;
-import obligo.sources.Source;
-import obligo.sources.SourceRecord;
+import obligo.sources.records.SourceRecord;
+import obligo.sources.settings.Source;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -15,12 +15,12 @@ import obligo.language.State;
 import obligo.node.deployment.Directory;
 import obligo.node.host.Host;
 import obligo.node.host.SchemaUsed;
-import obligo.sources.RecordJson;
-import obligo.sources.RecordMaker;
-import obligo.sources.RefusedPost;
-import obligo.sources.SourceRecord;
-import obligo.sources.SourceSettings;
-import obligo.sources.Sources;
+import obligo.sources.records.RecordJson;
+import obligo.sources.records.RecordMaker;
+import obligo.sources.records.RefusedPost;
+import obligo.sources.records.SourceRecord;
+import obligo.sources.settings.SourceSettings;
+import obligo.sources.settings.Sources;
 
 /**
  * Reads sources' records. One is passed over, or refused for an unknown node, only on the control

@@ -12,9 +12,9 @@ import java.util.concurrent.locks.LockSupport;
 import obligo.formats.Excerpts;
 import obligo.node.host.Host;
 import obligo.node.host.NodeSource;
-import obligo.sources.RefusedPost;
-import obligo.sources.UntoldRefusals;
-import obligo.sources.UntoldRefusals.Notice;
+import obligo.sources.records.RefusedPost;
+import obligo.sources.records.UntoldRefusals;
+import obligo.sources.records.UntoldRefusals.Notice;
 
 /**
  * Tells a node's leader of the posts that this process has refused, again and again until one has

@@ -4,8 +4,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import obligo.node.host.Host;
 import obligo.node.security.Tokens;
-import obligo.sources.RefusedToken;
-import obligo.sources.Source;
+import obligo.sources.settings.Source;
+import obligo.sources.writers.RefusedToken;
 
 /** Tells a source by arrival of its posts that get status 401, since a writer may be locked out. */
 record RefusedTokens(Host host) {

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import obligo.node.host.Host;
 import obligo.node.report.ReportJson;
-import obligo.sources.PassedOverTypes;
+import obligo.sources.batches.PassedOverTypes;
 
 /**
  * Before a change is made whose rules need added events, each source that they read promises to

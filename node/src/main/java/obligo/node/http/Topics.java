@@ -12,11 +12,11 @@ import obligo.node.host.NodeSource;
 import obligo.node.report.ReportJson;
 import obligo.node.security.Tokens;
 import obligo.sources.LiveSource;
-import obligo.sources.Source;
-import obligo.sources.SourceSettings;
-import obligo.sources.TopicPosition;
-import obligo.sources.TopicPost;
-import obligo.sources.TopicRecords;
+import obligo.sources.settings.Source;
+import obligo.sources.settings.SourceSettings;
+import obligo.sources.topics.TopicPosition;
+import obligo.sources.topics.TopicPost;
+import obligo.sources.topics.TopicRecords;
 import obligo.storage.journal.Frontier;
 
 /** The requests of the process that reads and writes Kafka, and an operator's about a topic. */

@@ -14,7 +14,7 @@ import obligo.model.Event;
 import obligo.model.SavedEpochs;
 import obligo.model.VerdictSink;
 import obligo.node.deployment.Cluster;
-import obligo.sources.LateEvent;
+import obligo.sources.batches.LateEvent;
 
 /**
  * Finds the late events of one node that an instance would have read, had they been in time.

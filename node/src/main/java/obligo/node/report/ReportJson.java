@@ -8,7 +8,7 @@ import java.util.Optional;
 import obligo.engine.explain.Lookup;
 import obligo.engine.explain.Term;
 import obligo.model.BadInput;
-import obligo.sources.RecordCounts;
+import obligo.sources.batches.RecordCounts;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;

@@ -2,7 +2,7 @@ package obligo.node.report;
 
 import java.util.List;
 import obligo.language.Difference;
-import obligo.sources.SourceChange;
+import obligo.sources.settings.SourceChange;
 import org.jspecify.annotations.Nullable;
 
 /**

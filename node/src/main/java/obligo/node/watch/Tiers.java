@@ -11,7 +11,7 @@ import obligo.language.Rule;
 import obligo.language.Trigger;
 import obligo.node.report.ProcessReport;
 import obligo.sources.SourceStatus;
-import obligo.sources.Sources;
+import obligo.sources.settings.Sources;
 
 /**
  * Sorts nodes and instances by how long they wait by design, so that a source's lateness hides no

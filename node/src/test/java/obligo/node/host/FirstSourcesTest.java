@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import obligo.language.Rulebook;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
-import obligo.sources.SourceHistory;
+import obligo.sources.settings.SourceHistory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -9,11 +9,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
-import obligo.sources.TopicPosition;
-import obligo.sources.TopicPost;
-import obligo.sources.TopicPost.Brokers;
-import obligo.sources.TopicPost.Message;
-import obligo.sources.TopicPost.Part;
+import obligo.sources.topics.TopicPosition;
+import obligo.sources.topics.TopicPost;
+import obligo.sources.topics.TopicPost.Brokers;
+import obligo.sources.topics.TopicPost.Message;
+import obligo.sources.topics.TopicPost.Part;
 
 /** A topic with one producer for each partition, and the connector that reads it for the node. */
 final class SimulatedTopic {

@@ -28,7 +28,7 @@ import obligo.node.deployment.Timetable;
 import obligo.node.report.ClusterStatus;
 import obligo.node.report.ReportJson;
 import obligo.sources.SourceStatus;
-import obligo.sources.Sources;
+import obligo.sources.settings.Sources;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.Producer;

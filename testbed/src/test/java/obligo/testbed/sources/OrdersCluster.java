@@ -36,7 +36,7 @@ import obligo.node.deployment.Settings;
 import obligo.node.report.ClusterStatus;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.ReportJson;
-import obligo.sources.RecordCounts;
+import obligo.sources.batches.RecordCounts;
 
 /** Real processes that watch {@link Orders}, connected by {@code sources.json} alone. */
 final class OrdersCluster implements AutoCloseable {
