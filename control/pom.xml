@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.obligo</groupId>
     <artifactId>obligo</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>obligo-control</artifactId>
   <description>The control log: the cluster's rules, nodes and seats, and the grant of epochs. No I/O.</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.obligo</groupId>
     <artifactId>obligo</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>obligo-golden</artifactId>
   <description>The golden files that pin each format, and the mark of a known bug, for the tests of other modules. Not shipped.</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.obligo</groupId>
     <artifactId>obligo</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>obligo-language</artifactId>
   <description>Text in, checked rules out.</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.obligo</groupId>
     <artifactId>obligo</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>obligo-transport</artifactId>
   <description>Reliable streams and relays between monitors. No I/O, threads or clocks.</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.obligo</groupId>
     <artifactId>obligo</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>obligo-verdicts</artifactId>
   <description>Which instances are open, and how their verdicts reach the log. No I/O.</description>
