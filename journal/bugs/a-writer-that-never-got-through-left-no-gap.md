@@ -27,3 +27,11 @@ Found by a model that tested b7d53136.
 **Cost.** One entry at an exact source's first start. To correct a misspelt name before any post now leaves the gap too.
 
 **Limit.** A name that only the machine's file ever had, and only while its node had no leader, is in nothing that the cluster keeps.
+
+## States began off after that gap
+
+Found by another model, on real processes. The only writer of a source with `"states": "off"` was replaced before its first post. States begin off when the last writer begins, and that was after the gap, so five accounts that the first writer would have frozen were off, and their checks `broken`. After one post of that writer they were `undecided`.
+
+Now states begin off no later than the gap, which so leaves them unknown, as a restore does that loses the first posts. `ExactWritersTest.itMayHaveChangedStatesBeforeTheLastWriterBegan` failed before. No format changed.
+
+**Cost.** To take out a name that was never used, before all writers have begun, leaves each key unknown until its next event. One post with `seq=1` and `last=true` avoids that too.

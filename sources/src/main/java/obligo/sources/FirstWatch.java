@@ -100,6 +100,13 @@ public final class FirstWatch {
     }
   }
 
+  /** A gap begins then, which states must not hide by beginning off after it. */
+  public void mayHaveMissedChangesFrom(long timeMs) {
+    if (context.source().statesBeginOff() && (statesFromMs == 0 || timeMs < statesFromMs)) {
+      statesFromMs = Math.max(1, timeMs);
+    }
+  }
+
   /** A change before the first whole epoch must not be undone there. */
   long firstEpochOfStates() {
     long whole = firstWholeEpoch();

@@ -271,6 +271,25 @@ public class ExactWritersTest {
     assertThat(node.startsOf(it -> it.end() == Batch.End.SEAL)).startsWith(2_100L).hasSize(69);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itMayHaveChangedStatesBeforeTheLastWriterBegan(boolean hasPosted) {
+    var node = new TestNode(TWO);
+    node.beginAt(1_000);
+    if (hasPosted) {
+      node.post("a", 1, 1_500, "");
+    }
+    node.runUntil(3_000);
+    node.apply(EXACT + "['b']");
+    node.runUntil(5_000);
+    node.failOverFor(0);
+    node.post("b", 1, 5_000, "");
+    node.post("b", 2, 9_000, "");
+    node.runUntil(9_000);
+    assertThat(node.startsOf(it -> it.end() == Batch.End.SEAL)).startsWith(5_000L);
+    assertThat(restatesForGood(node)).isEmpty();
+  }
+
   /** The restored node cannot tell it from one that runs and is cut off. */
   @Test
   void aWriterWhoseEndARestoreHasLostIsWaitedForUntilItIsTakenOut() {

@@ -170,6 +170,8 @@ public final class ExactWriters extends WriterPolicy {
     }
     if (writer.watermarkMs() <= nowMs) {
       state.doubts.addGap(writer.watermarkMs(), nowMs);
+      state.firstWatch.mayHaveMissedChangesFrom(
+          Math.max(writer.watermarkMs(), state.sealedUntilMs()));
     }
     writers.remove(name);
   }
