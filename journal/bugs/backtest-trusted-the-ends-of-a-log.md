@@ -21,6 +21,8 @@ Another model found that a current file which had only just begun got no margin,
 
 **Short logs and old stragglers.** A log under twice as long as its disorder had no margin. Nor had one with a straggler that old, which so covered all the time since, and could hide a missing file. Now disorder within the source's `lateness` always counts, and a file begins with its first line if few records are earlier. `TraceTest.soIsAllOfOneThatIsOutOfOrderByHalfItsLengthAndWithinTheLateness` and `anOldStragglerCoversNoTimeBeforeItsFile` show them. It costs a tiny unsorted sample its verdicts, and leaves a gap between two files of which only a straggler showed that they are neighbours.
 
+**Exports by key.** That fix took up to a tenth from the start of an export that is shuffled or sorted by key, whose first line is early by chance. Another model found up to 55 of 600 absences needlessly `undecided`. A file now begins with its earliest record again if a quarter of its records are far behind: by more than the `lateness`, and by half the time since its first line. `TraceTest.evenIfFewOfItsRecordsAreEarlierThanItsFirstLine` failed before.
+
 ## What is left
 
 A file that is out of order by half its length, and by more than the `lateness`, has no margin. An exact source has no `lateness`. `TraceTest.orBeyondIt` shows it, as **short-log**.
@@ -28,3 +30,5 @@ A file that is out of order by half its length, and by more than the `lateness`,
 No rule can be right for it. Records of the times 3, 0 and 5 s may be a whole export that is sorted by key, or a cut from a log. The bytes and the settings are the same, and an absence in that time is proved in one case and unknown in the other. To say `undecided` for both would leave every export that is not sorted by time with no verdicts.
 
 States that begin off or are restated within the first margin are believed.
+
+A straggler on a file's very first line looks like the start of a lull, and covers the time since.

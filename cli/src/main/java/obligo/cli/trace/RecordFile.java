@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * One writer's records, of which a first reading has found the times.
  *
  * @param writer its name without the endings, and outside a folder without its source's name
- * @param begunMs that of its first line if only a few stragglers are earlier, and else the earliest
+ * @param begunMs that of its first line if only a few stragglers are earlier, and else the
+ *     earliest. That is so too if a quarter of its records are far behind, as in an export by key
  * @param latestMsByNode lacks the nodes of which it says nothing
  * @param disorderMs how far any record is behind the latest one before it
  * @param latenessMs the disorder that its source expects of a log
@@ -69,6 +70,8 @@ record RecordFile(
     long firstMs = 0;
     long timed = 0;
     long beforeTheFirst = 0;
+    long farBehind = 0;
+    long latenessMs = source.timing().latenessMs();
     Map<Integer, Long> latestMsByNode = new HashMap<>();
     Map<YearMonth, Long> firstLineByMonth = new HashMap<>();
     long disorderMs = 0;
@@ -81,6 +84,8 @@ record RecordFile(
           beforeTheFirst += each.timeMs() < firstMs ? 1 : 0;
           earliestMs = Math.min(earliestMs, each.timeMs());
           latestMs = Math.max(latestMs, each.timeMs());
+          farBehind +=
+              latestMs - each.timeMs() > Math.max(latenessMs, (latestMs - firstMs) / 2) ? 1 : 0;
           int node = source.nodes().size() == 1 ? source.nodes().getFirst() : each.node();
           latestMsByNode.merge(node, each.timeMs(), Math::max);
           firstLineByMonth.putIfAbsent(monthOf(each.timeMs()), records.line());
@@ -99,12 +104,12 @@ record RecordFile(
                 isInFolder ? withoutEndings(path) : withoutEndings(path).replaceFirst("[^.]*", ""),
                 maker,
                 earliestMs,
-                10 * beforeTheFirst < timed ? firstMs : earliestMs,
+                10 * beforeTheFirst < timed && 4 * farBehind < timed ? firstMs : earliestMs,
                 latestMs,
                 latestMsByNode,
                 firstLineByMonth,
                 disorderMs,
-                source.timing().latenessMs(),
+                latenessMs,
                 bad));
   }
 

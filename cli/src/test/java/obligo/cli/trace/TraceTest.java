@@ -315,6 +315,16 @@ class TraceTest {
   }
 
   @Test
+  void evenIfFewOfItsRecordsAreEarlierThanItsFirstLine() throws IOException {
+    write("trace/till.jsonl", line("sale", 1, 0));
+    write(
+        "trace/bank.jsonl",
+        ticks(LongStream.range(0, 100).map(it -> (5 + 13 * it) % 100 * 10_000).toArray()));
+
+    assertThat(backtest()).containsExactly("0.0 broken");
+  }
+
+  @Test
   void aWritersFileThatEndsEarlyIsNamed() throws IOException {
     write("sources.json", "{'sources': [{" + SOURCE + ", 'writers': ['a', 'b']}]}");
     write("trace/till.jsonl", line("sale", 1, 0) + line("tick", 0, 5000));
