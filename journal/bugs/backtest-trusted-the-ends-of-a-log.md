@@ -31,4 +31,4 @@ No rule can be right for it. Records of the times 3, 0 and 5 s may be a whole ex
 
 States that begin off or are restated within the first margin are believed.
 
-A straggler on a file's very first line looks like the start of a lull, and covers the time since.
+A straggler on a file's very first line looks like the start of a lull, and covers the time since, even that of a missing file. `TraceTest.norDoesOneOnItsFirstLine` shows it, as **first-line**.

@@ -307,6 +307,16 @@ class TraceTest {
   }
 
   @Test
+  @KnownBug(value = "first-line", fails = "300.0 broken")
+  void norDoesOneOnItsFirstLine() throws IOException {
+    write("trace/bank/log.2.jsonl", ticks(0, 20_000));
+    write("trace/till.jsonl", line("sale", 1, 30_000));
+    write("trace/bank/log.jsonl", ticks(19_000, 60_000, 70_000));
+
+    assertThat(backtest()).containsExactly("300.0 undecided");
+  }
+
+  @Test
   void anExportThatIsNotSortedByTimeIsWholeAtItsEnds() throws IOException {
     write("trace/till.jsonl", line("sale", 1, 0) + line("sale", 2, 18_000));
     write("trace/bank.jsonl", ticks(20_000, 0, 10_000));
