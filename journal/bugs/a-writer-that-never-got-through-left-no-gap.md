@@ -35,3 +35,11 @@ Found by another model, on real processes. The only writer of a source with `"st
 Now states begin off no later than the gap, which so leaves them unknown, as a restore does that loses the first posts. `ExactWritersTest.itMayHaveChangedStatesBeforeTheLastWriterBegan` failed before. No format changed.
 
 **Cost.** To take out a name that was never used, before all writers have begun, leaves each key unknown until its next event. One post with `seq=1` and `last=true` avoids that too.
+
+### And after a writer's own gap
+
+That model suspected the same of a writer that says `gap=true` before the last one has begun. A third reproduced it on real processes, and also with a bad record under `"bad": "gap"`: five of five checks were `broken` each time. Both are `undecided` now, and with nothing lost the states still begin off.
+
+A declared gap and a bad record now count as possible changes of a state, as a saved change does. `ExactWritersTest.soMayOneThatHasLostRecordsThen` failed for both before. The bad record counts at every kind of source. A gap in a writer's very first post does not, since the time before a writer begins is unknown anyway, and `"off"` is the operator's word for its end.
+
+**Cost.** Such a loss before the source's first whole epoch leaves each key unknown until its next event, as any later one does.

@@ -79,7 +79,8 @@ public final class FirstWatch {
   void saw(SourceRecord record, long nextEpoch) {
     stated(record.timeMs(), nextEpoch);
     long timeMs = Math.max(record.timeMs(), times.startMs(nextEpoch));
-    boolean counts = context.source().statesBeginOff() && record.changesState();
+    boolean counts =
+        context.source().statesBeginOff() && (record.changesState() || record.flaw() != null);
     // A partition that is read later may yet put off the first whole epoch.
     boolean mayProveEarly =
         mayHaveMissedTicks
@@ -102,7 +103,7 @@ public final class FirstWatch {
 
   /** A gap begins then, which states must not hide by beginning off after it. */
   public void mayHaveMissedChangesFrom(long timeMs) {
-    if (context.source().statesBeginOff() && (statesFromMs == 0 || timeMs < statesFromMs)) {
+    if (context.source().statesBeginOff() && times.epochAt(timeMs) < firstEpochOfStates()) {
       statesFromMs = Math.max(1, timeMs);
     }
   }

@@ -385,6 +385,27 @@ public class ExactWritersTest {
     assertThat(restatesForGood(node)).containsExactly(2_000L);
   }
 
+  @ParameterizedTest
+  @CsvSource({"'', '', true", "gap, '', false", "'', no JSON, false"})
+  void soMayOneThatHasLostRecordsThen(String flag, String lines, boolean beginOff) {
+    var node = new TestNode(TWO + ", 'bad': 'gap', 'max_ahead': '1s'");
+    node.beginAt(1_000);
+    node.post("a", 1, 1_500, "");
+    node.runUntil(3_000);
+    node.post("a", 2, 3_000, lines, flag);
+    node.runUntil(5_000);
+    node.failOverFor(0);
+    node.post("b", 1, 5_000, "");
+    node.post("a", 3, 9_000, "");
+    node.post("b", 2, 9_000, "");
+    node.runUntil(9_000);
+    assertThat(restatesForGood(node).stream().filter(it -> it >= 1_500))
+        .isEqualTo(beginOff ? List.of(5_000L) : List.of());
+    if (!beginOff) {
+      assertThat(node.startsOf(it -> it.forStates().end() == Batch.End.GAP)).contains(1_500L);
+    }
+  }
+
   private static List<Long> restatesForGood(TestNode node) {
     return node.startsOf(it -> it.restate() && it.forStates().end() == Batch.End.SEAL);
   }
