@@ -45,3 +45,8 @@ An instance that is met has no verdict before the nodes close. **No verdict is w
 ## One of 10,000 seeds from 91400000
 
 Seed 91403202 fails as 89009913 does, at `b7d53136`, and a model traced it to the same cause. It has 16 nodes, a hot key under sums at a group, pieces of eight rows and 600 ms of jitter. Of its 302 verdicts, 180 come in the first 20 s, and then about six in each 20 s, until the last before 340 s. With the close held back that long, every check passes. With the usual pieces, or in calm weather, all come within 40 s.
+
+## Two of 20,000 seeds before 0.4.0
+
+- **93603570**, of 10,000 from 93600000 at `688fed38`, is slow in the same way, and fails at `b7d53136` too. Fourteen verdicts are owed at 300 s, and the last comes at 539 s. With the close held back that long, every check passes. Its pieces are not tiny, and what makes it slow was not traced.
+- **92505398**, of 10,000 from 92500000 at `3111ecea`, ran into the limit of 300 s of real time, twice. Both times it was in the oracle, so none of its verdicts was judged.
