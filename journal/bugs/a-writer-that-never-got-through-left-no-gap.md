@@ -40,6 +40,22 @@ Now states begin off no later than the gap, which so leaves them unknown, as a r
 
 That model suspected the same of a writer that says `gap=true` before the last one has begun. A third reproduced it on real processes, and also with a bad record under `"bad": "gap"`: five of five checks were `broken` each time. Both are `undecided` now, and with nothing lost the states still begin off.
 
-A declared gap and a bad record now count as possible changes of a state, as a saved change does. `ExactWritersTest.soMayOneThatHasLostRecordsThen` failed for both before. The bad record counts at every kind of source. A gap in a writer's very first post does not, since the time before a writer begins is unknown anyway, and `"off"` is the operator's word for its end.
+A declared gap and a bad record now count as possible changes of a state, as a saved change does. `ExactWritersTest.statesDoNotBeginOffAfterAWritersGapOrBadRecord` failed for both before. The bad record counts at every kind of source.
 
 **Cost.** Such a loss before the source's first whole epoch leaves each key unknown until its next event, as any later one does.
+
+### The attack on that fix
+
+A fourth model found three more ways to five false `broken` of five, on real processes. Each was `undecided` if the loss came after the first whole epoch.
+
+- The fix had left out a gap in a writer's very first post. A Python writer with a run file sends one if its first run began while the cluster was away, and crashed. It counts now: `ExactWritersTest.statesDoNotBeginOffAfterAGapInAWritersFirstPost`.
+- Wrong settings passed a writer's changes over, and were mended before the last writer began. That change's gap counts now, if any record had been read: `ExactWritersTest.norAfterRecordsThatOtherSettingsHaveRead`.
+- The third is [open](#a-refused-first-post-of-history).
+
+First starts of two Python writers, 3 s apart, still begin off: with and without run files, with `new`, and while the cluster is away. But one with no run file that restarts before the other has begun now leaves states unknown, since each such stop is a gap. Kafka was only read: a hole or an outage before the last partition's first tick looks like the same mistake.
+
+### A refused first post of history
+
+A named writer's first post of history is refused, and the writer drops it. History then counts from the next post, and states begin off there, after the gap. `RefusedHistoryTest` shows it, as **refused-history**.
+
+`GuessedWriters.doubt` could report each doubt as a possible change. That was not tried so near the release: posts that are refused while a cluster starts are doubts too, so ordinary starts might lose their states.

@@ -494,6 +494,9 @@ public final class LiveSource {
     if (note.lastGapId() != notedSettings().lastGapId()) {
       long readUntilMs = state.source.times().startMs(batcher.firstEmptyEpoch());
       state.noteLoss(isOfATopic() ? readUntilMs : Math.max(readUntilMs, nowMs));
+      if (readUntilMs > sealedUntilMs()) {
+        state.firstWatch.mayHaveMissedChangesFrom(sealedUntilMs());
+      }
       former.stream()
           .filter(it -> it.source().timing().latenessMs() > state.source.timing().latenessMs())
           .forEach(it -> state.noteLoss(it.untilMs()));

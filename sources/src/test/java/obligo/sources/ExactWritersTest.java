@@ -387,7 +387,7 @@ public class ExactWritersTest {
 
   @ParameterizedTest
   @CsvSource({"'', '', true", "gap, '', false", "'', no JSON, false"})
-  void soMayOneThatHasLostRecordsThen(String flag, String lines, boolean beginOff) {
+  void statesDoNotBeginOffAfterAWritersGapOrBadRecord(String flag, String lines, boolean beginOff) {
     var node = new TestNode(TWO + ", 'bad': 'gap', 'max_ahead': '1s'");
     node.beginAt(1_000);
     node.post("a", 1, 1_500, "");
@@ -404,6 +404,41 @@ public class ExactWritersTest {
     if (!beginOff) {
       assertThat(node.startsOf(it -> it.forStates().end() == Batch.End.GAP)).contains(1_500L);
     }
+  }
+
+  /** Its first run crashed before it had reached the node. */
+  @ParameterizedTest
+  @CsvSource({"'', true", "gap, false"})
+  void statesDoNotBeginOffAfterAGapInAWritersFirstPost(String flag, boolean beginOff) {
+    var node = new TestNode(TWO);
+    node.beginAt(1_000);
+    node.post("a", 1, 1_500, "");
+    node.runUntil(5_000);
+    node.post("b", 1, 5_000, "", flag);
+    node.failOverFor(0);
+    node.post("a", 2, 9_000, "");
+    node.post("b", 2, 9_000, "");
+    node.runUntil(9_000);
+    assertThat(node.startsOf(it -> it.end() == Batch.End.SEAL)).startsWith(5_000L);
+    assertThat(restatesForGood(node)).isEqualTo(beginOff ? List.of(5_000L) : List.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norAfterRecordsThatOtherSettingsHaveRead(boolean hasRead) {
+    var node = new TestNode(TWO);
+    node.beginAt(1_000);
+    node.post("a", 1, 1_500, hasRead ? record("unknown", 1, 1_500) : "");
+    node.runUntil(3_000);
+    node.applyWithAGap(TWO);
+    node.runUntil(5_000);
+    node.failOverFor(0);
+    node.post("b", 1, 5_000, "");
+    node.post("a", 2, 9_000, "");
+    node.post("b", 2, 9_000, "");
+    node.runUntil(9_000);
+    assertThat(node.startsOf(it -> it.end() == Batch.End.SEAL)).startsWith(5_000L);
+    assertThat(restatesForGood(node)).isEqualTo(hasRead ? List.of() : List.of(5_000L));
   }
 
   private static List<Long> restatesForGood(TestNode node) {

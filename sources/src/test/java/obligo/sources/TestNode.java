@@ -74,9 +74,17 @@ public final class TestNode {
 
   /** A change of the rules that leaves no gap gives it these settings. */
   void apply(String members) {
+    apply(members, 0);
+  }
+
+  void applyWithAGap(String members) {
+    apply(members, live.notedSettings().lastGapId() + 1);
+  }
+
+  private void apply(String members, long lastGapId) {
     restartAs(members, 0);
-    live.noteSettings(
-        new SourceSettings.Note(live.notedSettings().version() + 1, 0, 0), List.of(), clock());
+    int version = live.notedSettings().version() + 1;
+    live.noteSettings(new SourceSettings.Note(version, lastGapId, 0), List.of(), clock());
     savePosition();
   }
 

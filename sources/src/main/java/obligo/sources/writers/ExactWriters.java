@@ -278,10 +278,8 @@ public final class ExactWriters extends WriterPolicy {
       if (numbered.untilNs() == 0 || post.isLast()) {
         state.doubts.addGap(lostFromMs, nowMs);
       }
-      if (!isFirst) {
-        state.firstWatch.mayHaveMissedChangesFrom(
-            Math.max(Math.min(lostFromMs, statedMs), state.sealedUntilMs()));
-      }
+      state.firstWatch.mayHaveMissedChangesFrom(
+          Math.max(Math.min(lostFromMs, statedMs), state.sealedUntilMs()));
     }
     state.firstWatch.saw(post.records(), 0, state.batcher.nextEpoch());
   }
