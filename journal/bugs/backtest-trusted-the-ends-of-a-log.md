@@ -32,3 +32,9 @@ No rule can be right for it. Records of the times 3, 0 and 5 s may be a whole ex
 States that begin off or are restated within the first margin are believed.
 
 A straggler on a file's very first line looks like the start of a lull, and covers the time since, even that of a missing file. `TraceTest.norDoesOneOnItsFirstLine` shows it, as **first-line**.
+
+## A lone straggler
+
+**This is a regression of the fix, and is open.** The last check found that W318's reproduction fails since then. Its log has three records, of which one is 19 s late, so the unpaid sale 15 s before its end is `undecided`. A cluster, and the build before, give `broken`. The repeated key that it tests is still read rightly.
+
+To ignore a lone straggler would mend that. But a log that has had one such record may have the sale's payment in its next file, and `theEndsOfALogThatIsOutOfOrderAreUnknown` has just that case. The old bug gave false verdicts, so the fix stays. `TraceTest.butOneStragglerFarBeyondTheLatenessCostsNoVerdict` is marked, as **lone-straggler**.

@@ -276,6 +276,15 @@ class TraceTest {
   }
 
   @Test
+  @KnownBug(value = "lone-straggler", fails = "300.0 undecided")
+  void butOneStragglerFarBeyondTheLatenessCostsNoVerdict() throws IOException {
+    write("trace/till.jsonl", line("sale", 1, 30_000));
+    write("trace/bank.jsonl", ticks(0, 25_000, 6000, 45_000));
+
+    assertThat(backtest()).containsExactly("300.0 broken");
+  }
+
+  @Test
   void soIsAllOfOneThatIsOutOfOrderByHalfItsLengthAndWithinTheLateness() throws IOException {
     write("trace/till.jsonl", line("sale", 1, 1000));
     write("trace/bank.jsonl", ticks(2000, 0, 3000));
