@@ -46,13 +46,14 @@ A declared gap and a bad record now count as possible changes of a state, as a s
 
 ### The attack on that fix
 
-A fourth model found three more ways to five false `broken` of five, on real processes. Each was `undecided` if the loss came after the first whole epoch.
+A fourth model found four more ways to five false `broken` of five, on real processes. Each was `undecided` if the loss came after the first whole epoch.
 
 - The fix had left out a gap in a writer's very first post. A Python writer with a run file sends one if its first run began while the cluster was away, and crashed. It counts now: `ExactWritersTest.statesDoNotBeginOffAfterAGapInAWritersFirstPost`.
 - Wrong settings passed a writer's changes over, and were mended before the last writer began. That change's gap counts now, if any record had been read: `ExactWritersTest.norAfterRecordsThatOtherSettingsHaveRead`.
-- The third is [open](#a-refused-first-post-of-history).
+- A Kafka partition had a hole in its ticks before another's first tick. That counts now: `DroppedRecordsTest.butNotAfterAHoleInAnotherPartition`.
+- The fourth is [open](#a-refused-first-post-of-history).
 
-First starts of two Python writers, 3 s apart, still begin off: with and without run files, with `new`, and while the cluster is away. But one with no run file that restarts before the other has begun now leaves states unknown, since each such stop is a gap. Kafka was only read: a hole or an outage before the last partition's first tick looks like the same mistake.
+First starts of two Python writers, 3 s apart, still begin off: with and without run files, with `new`, and while the cluster is away. But one with no run file that restarts before the other has begun now leaves states unknown, since each such stop is a gap. Bad lines at the start of a file in `backtest` leave states unknown, as they should. An outage of the brokers before the last partition's first tick was not tried, and looks like the same mistake (`TopicWatch.addGap`).
 
 ### A refused first post of history
 

@@ -103,7 +103,9 @@ public final class FirstWatch {
 
   /** A gap begins then, which states must not hide by beginning off after it. */
   public void mayHaveMissedChangesFrom(long timeMs) {
-    if (context.source().statesBeginOff() && times.epochAt(timeMs) < firstEpochOfStates()) {
+    boolean mayProveEarly = mayHaveMissedTicks && (statesFromMs == 0 || timeMs < statesFromMs);
+    if (context.source().statesBeginOff()
+        && (mayProveEarly || times.epochAt(timeMs) < firstEpochOfStates())) {
       statesFromMs = Math.max(1, timeMs);
     }
   }

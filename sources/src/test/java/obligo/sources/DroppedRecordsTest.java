@@ -395,6 +395,28 @@ class DroppedRecordsTest {
         .allMatch(it -> it < statesFromMs);
   }
 
+  @Test
+  void butNotAfterAHoleInAnotherPartition() {
+    node = new TestNode("'topic': 't', 'lateness': '2s', 'states': 'off', 'ticks': true");
+    node.beginAt(0);
+    begun(node, 2);
+    List<String> withAHole = new ArrayList<>(ticksUpToAMinute(1));
+    withAHole.subList(10, 20).clear();
+    for (int round = 0; round < 20; round++) {
+      List<Part> parts = new ArrayList<>();
+      for (int number = 0; number < 2; number++) {
+        int from = (int) node.topic().position(node.clock()).partitions().get(number).offset();
+        List<String> all = number == 0 ? withAHole : ticksUpToAMinute(40);
+        parts.add(part(number, from, all.subList(from, all.size())));
+      }
+      node.feed(2, parts);
+      node.runUntil(node.nowMs + 500);
+    }
+    assertThat(node.sealedUntilMs()).isGreaterThan(50_000);
+    assertThat(node.startsOf(it -> it.forStates().end() == Batch.End.GAP)).contains(15_000L);
+    assertThat(node.startsOf(Batch::restate)).allMatch(it -> it < 15_000);
+  }
+
   private static List<String> ticksUpToAMinute(int fromSecond) {
     return IntStream.rangeClosed(fromSecond, 60)
         .mapToObj(it -> record("tick", 0, 1000L * it))

@@ -584,6 +584,7 @@ public final class TopicSource {
         return;
       }
       live.doubts().addGap(hole.fromMs(), hole.untilMs());
+      live.firstWatch().mayHaveMissedChangesFrom(Math.max(hole.fromMs(), live.sealedUntilMs()));
       String why = "the times of partition " + writer + " have a hole";
       if (hole.fromMs() < watch.overdue().untilMs()) {
         why += ", and the brokers failed meanwhile";
