@@ -55,6 +55,8 @@ A fourth model found four more ways to five false `broken` of five, on real proc
 
 First starts of two Python writers, 3 s apart, still begin off: with and without run files, with `new`, and while the cluster is away. But one with no run file that restarts before the other has begun now leaves states unknown, since each such stop is a gap. Bad lines at the start of a file in `backtest` leave states unknown, as they should. An outage of the brokers before the last partition's first tick was not tried, and looks like the same mistake (`TopicWatch.addGap`).
 
+Those three fixes have had no attack of their own. An outage of the brokers before the last partition's first tick was only read. Its gap does not count, though a hole that it leaves in another partition's ticks does.
+
 ### A refused first post of history
 
 A named writer's first post of history is refused, and the writer drops it. History then counts from the next post, and states begin off there, after the gap. `RefusedHistoryTest` shows it, as **refused-history**.
