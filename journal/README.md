@@ -255,6 +255,7 @@ In these entries, the *old core* or *default core* is the module `monitor`, whic
 - [The last check](the-last-check.md)
 - [The last check after 0.2.0](the-last-check-after-0-2-0.md)
 - [The last check before 0.3.0](the-last-check-before-0-3-0.md)
+- [The last check before 0.4.0](the-last-check-before-0-4-0.md)
 - [The check at half way](the-check-at-half-way.md)
 - [Searches since 0.2.0, and what the fixes cost](searches-since-0-2-0.md)
 - [Reviewing the checks](reviewing-the-checks.md)
