@@ -4,7 +4,7 @@ Models ran all of these, on one machine of 32 cores that was busy with other run
 
 ## The fault check
 
-Each run had a fresh seed and four cores. The runs that [the last check](the-last-check-before-0-3-0.md) had left out came first. No run lost an event or gave a wrong verdict.
+Each run had a fresh seed and four cores. The runs that [the last check](the-last-check-before-0-3-0.md) had left out came first. Each of the suite's 143 runs has been run at least once, over many builds. No run lost an event or gave a wrong verdict.
 
 | build | held |
 | --- | --- |
@@ -21,6 +21,12 @@ Each run had a fresh seed and four cores. The runs that [the last check](the-las
 | `72077c47` | `replace-running`, `loss-gap-counts`, `closing-counts` |
 | `fd1d7612` | `crash`, `pause`, `storm-posts`, `amnesia`, `partition` |
 | `266467d7` | `machine`, `depose`, `full`, `huge-texts`, `leap` |
+| `b7d53136` | `loss-gap`, `site-lost`, `restore`, `backup`, `storm-exact`, `upgrade-local`, `amend-posts`, `upgrade`, `fence`, `storm-random`, `site-lost-old`, `revoke`, `site-lost-spanning`, `huge-epochs`, `silent-ledger`, `hot-key`, `long-deadlines`, `change-after-burst`, `deep-nesting`, `odd-keys` |
+| `864cc4e2` | `strangers`, `first-epoch`, `jabs-keepers`, `jabs-far-sites`, `site-cut-spanning`, `restore-hurried`, `loss-hurried`, `loss-gap-hurried`, `loss-blackout-hurried`, `full-hurried`, `amnesia-hurried` |
+| `fa661550` | `partition-hurried`, `datagrams-hurried`, `disk-hurried`, `relapse-hurried`, `crash-hurried`, `hubs-hurried`, `amend-hurried` |
+| `f569cdf5` | `machine-hurried`, `depose-hurried`, `pause-hurried`, `flap-hurried`, `closing-hurried`, `roll-hurried`, `absence-hurried`, `overload-hurried`, `revoke-hurried`, `takeover-hurried`, `replace-hurried`, `huge-texts-hurried`, `huge-epochs-hurried`, `leap-hurried`, `silent-ledger-hurried`, `hot-key-hurried`, `long-deadlines-hurried`, `dense-windows-hurried` |
+| `f340c534` | `change-after-burst-hurried`, `deep-nesting-hurried`, `odd-keys-hurried`, `strangers-hurried`, `first-epoch-hurried` |
+| `6f938efa` | `starve-hurried`, `hubs-lanes`, `crash-keepers`, `upgrade-keepers` |
 
 | run | build | seed | what failed | outcome |
 | --- | --- | --- | --- | --- |
@@ -31,19 +37,24 @@ Each run had a fresh seed and four cores. The runs that [the last check](the-las
 | `amend-mapped` | `8652565d` | 409522 | 5.6 s, after a settlement leader had been cut off | Not traced. The later run above had another seed |
 | `overload` | `7557f6a6` | 821709 | Searches were 34 s late while a ledger ran ahead | The seed held at `54446576`, which has a fix for ledgers that seal ahead |
 | `pause --sources keyed` | with the fix of K2 | 445494 | `recovers`. It had three cores that were shared, and posts timed out from the first | Not traced, and not repeated |
-| `storm-halts` | `c0e0b436` | 742577 | Ratis logged an error as a leader stepped down | Fixed, with a test that forces the race. The seed was not run again |
+| `storm-halts` | `c0e0b436` | 742577 | Ratis logged an error as a leader stepped down | Fixed, with a test that forces the race. The seed held at `6f938efa` |
 | `crash-counts` | `c0e0b436` | 433762 | 6.4 s after all processes had been killed, with the cores 89% busy | Open. We infer that it is the cold start |
 | `crash-lanes` | `72077c47` | 252743 | 6.1 and 9.8 s after such restarts, with the cores 81 and 99% busy | Open, likewise. It was not compared with an earlier build |
 | `storm` | `fd1d7612` | 495466 | 12 s at the cold start, on full cores, beside a full run of the tests | Open, likewise |
 | `pause-keyed` | `fd1d7612` | 324576 | 7 s after a source's leader was paused | [Known](bugs/a-failover-and-its-hold-take-over-five-seconds.md), and open |
 | `starve` | with the new rules for leads | 497039, of the last check | 5.3 s at the cold start | Open. No leader changed any more |
+| `dense-windows` | `b7d53136` | 595178 | [The check was wrong, and very slow](dense-windows-on-the-new-core.md#the-outcome) | The same record holds under the mended check |
+| `quick-hurried` | `f569cdf5` | 918239 | Verdicts were up to 50 s late, with the cores full throughout | Open |
+| `site-cut` | `f340c534` | 886698 | 169 verdicts that needed nothing of the site took up to 1.3 s | Not repeated. The full tests ran meanwhile, and we had begun a build on its cores at about that moment |
+| `storm-hurried` | `6f938efa`, `1cfd12ce` | 348225, and 145840 of the last check | 8.3 and 7.4 s at the cold start, on full cores | Open |
+| `site-calm` | `6f938efa`, `1cfd12ce` | 917052, and 168248 of the last check | About 2,100 verdicts took up to 1 s, and the cores were full for the first 10 s | Open. The last check had 362 with the second seed, and the builds were not compared on one day |
 | `amnesia` | with floors | 54410 | It was ended early, and was late at its cold start on three cores | The run above had another seed |
 
-With the new rules for leads, these earlier seeds held: `roll` 505154 and 697560, `starve` 869083, `disk` 255180 and `amend-mapped` 409522. The build before also passes the first, so that shows no fix. The last check's other seven failed runs were not repeated.
+With the new rules for leads, these earlier seeds held: `roll` 505154 and 697560, `starve` 869083, `disk` 255180 and `amend-mapped` 409522. The build before also passes the first, so that shows no fix. Later, `hubs-lanes` 184278 held at `6f938efa`, and `crash-keepers` 654990 and `upgrade-keepers` 669743 at `1cfd12ce`. So of the last check's eleven failed runs, six hold and three fail. Its two runs of `calm --timed` were not repeated.
 
 The oracle takes an added state's `restatements_from` from the answer of `apply`, and does not bound it. So it cannot see a value that is too early or too late.
 
-At `8290f146`, 6,000 fresh crossed seeds of the simulator held, from 89100000. That commit's fix for a keeper's reset has not been attacked, nor run on real processes.
+At `8290f146`, 6,000 fresh crossed seeds of the simulator held, from 89100000. The race that this commit mends has not been staged on real processes. Three times 10,000 more ran at `b7d53136`, `3111ecea` and `688fed38`, and the last two reached all 143 pairs of a form and a path. None gave a wrong verdict. [Two were too slow, and one was too much for the oracle](bugs/seeds-that-are-late-or-slow.md#one-of-10000-seeds-from-91400000).
 
 ## Attacks on the fixes
 

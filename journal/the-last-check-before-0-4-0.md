@@ -38,3 +38,11 @@ W301 passed six times, over the three builds. A seventh try did not start, for a
 
 - **W318 gave `undecided` where its script expects `broken`.** Since 410ab2b2, `backtest` covers less of a log that is out of order. The script's log of 39 s is 19 s out of order, so one second is covered. b7d53136 passes, and the control fails too. With a record added at each end it passes. So this is a cost of that fix, and not the repeated key.
 - **W314's two scripts could not set up.** They edit a receiver that `ops/alertmanager.yml` no longer has. With its two placeholders filled in, both pass.
+
+## Beside it, and after it
+
+This part is by a model that wrote some of the program.
+
+The 58 scripts of the earlier W1 to W123 ran at `8291c5f3`, and 57 passed. W116's cannot set up, nor could it at b7d53136. The later ones of earlier releases were not run. W318 is now [a known issue](bugs/backtest-trusted-the-ends-of-a-log.md#a-lone-straggler).
+
+**The program changed once more after this check.** An attack on 6f938efa found [three more false verdicts](bugs/a-writer-that-never-got-through-left-no-gap.md#the-attack-on-that-fix) of states that begin off, and nine lines of `sources` mend them. Those had their own tests and real cases, and four fault runs without sources, but not this check.
